@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"kestrel.example/kestrel/api/walletapi"
@@ -30,6 +27,8 @@ const (
 type ServiceOptions struct {
 	// Delivers, if set, says whether the receipts for an address will be posted: see [Store.Deliveries].
 	Delivers func(address string) bool
+	// CheckCaller, if set, is asked before a call that has waited returns what it has read. Its error is the answer instead.
+	CheckCaller func(context.Context) error
 }
 
 // Handler returns the calls of walletapi, in gRPC and HTTP/JSON. They only translate, and leave every rule to the wallet.
@@ -46,22 +45,6 @@ type handler struct {
 	forCommands bool
 }
 
-// strictJSON refuses a field that it does not know, which may be a misspelt key or amount. It writes every field.
-type strictJSON string
-
-func (c strictJSON) Name() string { return string(c) }
-
-func (strictJSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
-}
-
-func (strictJSON) Unmarshal(text []byte, message any) error {
-	if err := protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), message.(proto.Message)); err != nil {
-		return fmt.Errorf("%.200s", err) // it may quote the whole request
-	}
-	return nil
-}
-
 // serves adds a call that is about the whole store.
 func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Context, *In) (*Out, error)) {
 	path := "/" + walletapiconnect.WalletServiceName + "/" + name
@@ -69,6 +52,8 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 		out, err := run(ctx, in)
 		if err == nil {
 			return out, nil
+		} else if refused, ok := err.(refusal); ok {
+			return nil, refused.error
 		}
 		detail := new(walletapi.Failure)
 		switch out := any(out).(type) {
@@ -86,6 +71,9 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 		return nil, wireError(err, detail)
 	}, connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")), connect.WithCompression("gzip", nil, nil)))
 }
+
+// A refusal is the error of [ServiceOptions.CheckCaller].
+type refusal struct{ error }
 
 type commandsKey struct{}
 
@@ -294,6 +282,11 @@ func (h handler) feed(ctx context.Context, in *walletapi.FeedRequest) (*walletap
 	defer cancel()
 	for {
 		lines, err := h.store.Feed(in.Cursor, int(in.Limit))
+		if h.CheckCaller != nil {
+			if err := h.CheckCaller(ctx); err != nil {
+				return nil, refusal{err}
+			}
+		}
 		if len(lines) > 0 {
 			return &walletapi.FeedResponse{Lines: mapAll(lines, lineMessage), Cursor: lines[len(lines)-1].Cursor}, nil
 		} else if err != nil || ctx.Err() != nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"os"
@@ -31,11 +30,10 @@ func serveCommand() *cobra.Command {
 		options := service.Options{Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		scheme := "http"
 		if *certificate != "" {
-			pair, err := tls.LoadX509KeyPair(*certificate, *key)
-			if err != nil {
+			if options.TLS, err = service.LoadTLS(*certificate, *key, options.Log); err != nil {
 				return err
 			}
-			scheme, options.TLS = "https", &tls.Config{Certificates: []tls.Certificate{pair}}
+			scheme = "https"
 		}
 		if *hostsPath != "" {
 			text, err := readText(*hostsPath)

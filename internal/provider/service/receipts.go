@@ -28,6 +28,10 @@ import (
 const (
 	scanInterval = 100 * time.Millisecond
 	postTimeout  = 10 * time.Second
+	// A connection of HTTP/2 that has been silent for pingTimeout is tested, and gets as long to answer. So a dead one is closed before a post on it is repeated.
+	pingTimeout = postTimeout / 2
+	// idleTimeout does the same for the connections of HTTP/1, which have no ping, and of which many may die together.
+	idleTimeout = postTimeout
 	// A receipt that is not taken is posted again after a wait that doubles between these.
 	firstWait, longestWait = time.Second, 10 * time.Minute
 	// maxPostsToHost keeps a host that hangs from holding up the others.
@@ -86,7 +90,7 @@ func (s *server) takeReceipt(w http.ResponseWriter, r *http.Request) {
 	}
 	payee, err := s.Store.Wallet(r.PathValue("owner"))
 	if err == nil {
-		_, err = payee.Take(r.Context(), s.Cluster, receipt, wallet.FromPayer(r.Context().Value(callerKey{}).(wallet.Caller).Name))
+		_, err = payee.Take(r.Context(), s.Cluster, receipt, wallet.FromPayer(r.Context().Value(callerKey{}).(bearer).Name))
 	}
 	if err != nil && !errors.Is(err, wallet.ErrReceived) { // the caller is another bank, which must not learn who has an account here
 		s.Log.Info("a receipt was not taken", "payment", receipt.Coin.Payment, "error", err)
@@ -117,8 +121,11 @@ func newDeliverer(o Options) *deliverer {
 	return &deliverer{
 		Options: o, tries: make(map[money.Ref]try), toHost: make(map[string]int),
 		client: &http.Client{ // with no proxy and no redirect, it can reach only the host that it is given
-			Transport: &http.Transport{MaxIdleConnsPerHost: maxPostsToHost, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
-			Timeout:   postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+			Transport: &http.Transport{
+				MaxIdleConnsPerHost: maxPostsToHost, IdleConnTimeout: idleTimeout, ForceAttemptHTTP2: true,
+				HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+			},
+			Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		waiting: prometheus.NewGauge(prometheus.GaugeOpts{Name: "kestrel_wallet_receipts_waiting", Help: "Receipts that their hosts have yet to take."}),
 		posts:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_wallet_receipt_posts_total", Help: "Tries to deliver a receipt."}, []string{"host", "taken"}),

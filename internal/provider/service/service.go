@@ -3,11 +3,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"mime"
 	"net"
 	"net/http"
 	"path"
@@ -113,7 +116,7 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	metrics.MustRegister(s.seconds, d.waiting, d.posts, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_wallet_calls_open", Help: "Ordinary calls under way."}, func() float64 { return float64(len(s.places[small])) }))
 
-	serving := wallet.ServiceOptions{Delivers: o.Hosts.lists}
+	serving := wallet.ServiceOptions{Delivers: o.Hosts.lists, CheckCaller: s.checkCaller}
 	mux, api := http.NewServeMux(), o.Store.Handler(o.Cluster, serving)
 	for name, r := range calls {
 		mux.Handle("/"+walletapiconnect.WalletServiceName+"/"+name, s.guard(name, r, typed(api)))
@@ -158,25 +161,72 @@ func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, format st
 	errorWriter.Write(w, r, connect.NewError(code, fmt.Errorf(format, args...)))
 }
 
+// contentTypes are those that the API takes.
+var contentTypes = []string{
+	"application/json", "application/proto", "application/grpc", "application/grpc+proto", "application/grpc+json",
+	"application/grpc-web", "application/grpc-web+proto", "application/grpc-web+json",
+}
+
 // typed says what is wrong with a call whose type of content the API does not take, as curl sends by default.
 func typed(api http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		kind := strings.ToLower(r.Header.Get("Content-Type"))
-		if r.Method == http.MethodPost && !strings.HasPrefix(kind, "application/json") && !strings.HasPrefix(kind, "application/grpc") && !strings.HasPrefix(kind, "application/proto") {
-			refuse(w, r, connect.CodeInvalidArgument, `send the header "Content-Type: application/json", or use gRPC`)
-			return
+		if given := r.Header.Get("Content-Type"); r.Method == http.MethodPost && !slices.Contains(contentTypes, given) {
+			kind, parameters, _ := mime.ParseMediaType(given)
+			if !slices.Contains(contentTypes, kind) || !slices.Contains([]string{"", "utf-8", "utf8", "us-ascii"}, strings.ToLower(parameters["charset"])) {
+				refuse(w, r, connect.CodeInvalidArgument, `the call is in %.60q: send UTF-8 with the header "Content-Type: application/json", or use gRPC`, given)
+				return
+			}
+			r.Header.Set("Content-Type", kind)
 		}
 		api.ServeHTTP(w, r)
 	}
 }
 
+// callerKey is that of a call's [bearer] in its context.
 type callerKey struct{}
+
+type bearer struct {
+	wallet.Caller
+	token string
+}
+
+// checkCaller fails if a call's token has been revoked since the call began. Those of the commands have none.
+func (s *server) checkCaller(ctx context.Context) error {
+	if caller, has := ctx.Value(callerKey{}).(bearer); has {
+		if _, known := s.Store.CallerOf(caller.token); !known {
+			return connect.NewError(connect.CodeUnauthenticated, errors.New("the token has been revoked"))
+		}
+	}
+	return nil
+}
+
+func (s size) errExceeded() error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the call has more than %d bytes", s.bodyBytes))
+}
+
+// A guardedBody gives the answers that its call's headers would have got, if it proves too long or its caller is revoked before it ends.
+type guardedBody struct {
+	io.ReadCloser
+	size  size
+	atEnd func() error
+}
+
+func (b guardedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
+		return n, b.size.errExceeded()
+	} else if err == io.EOF {
+		return n, cmp.Or(b.atEnd(), err)
+	}
+	return n, err
+}
 
 // guard passes on a call whose token has one of the route's roles, within its caller's rate and its size's bounds.
 func (s *server) guard(name string, allowed route, next http.Handler) http.Handler {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		caller, known := s.Store.CallerOf(strings.TrimSpace(token))
+		token = strings.TrimSpace(token)
+		caller, known := s.Store.CallerOf(token)
 		if !known || !strings.EqualFold(scheme, "Bearer") {
 			listen.ConnOf(r).TurnAway(w)
 			refuse(w, r, connect.CodeUnauthenticated, `send the header "Authorization: Bearer TOKEN", with a token from kestrel wallet grant`)
@@ -197,7 +247,7 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			refuse(w, r, connect.CodePermissionDenied, "the role %s may not make this call", caller.Role)
 			return
 		case r.ContentLength > allowed.size.bodyBytes:
-			refuse(w, r, connect.CodeInvalidArgument, "the call has more than %d bytes", allowed.size.bodyBytes)
+			errorWriter.Write(w, r, allowed.size.errExceeded())
 			return
 		case !rates.calls.Allow():
 			putOff("this caller may make %d calls a second", caller.CallsPerSecond)
@@ -210,14 +260,14 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			putOff("%d such calls are under way", allowed.size.atOnce)
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), callerKey{}, caller), allowed.size.timeout)
+		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), callerKey{}, bearer{caller, token}), allowed.size.timeout)
 		defer cancel()
 		if !slices.Contains(allowed.roles, wallet.RoleWatch) && !s.queue.await(ctx) { // the metrics are needed most then
 			putOff("the service has more work than its cores or its disk can do, and %d calls are waiting", len(s.queue.places))
 			return
 		}
 		r = r.WithContext(ctx)
-		r.Body = http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes)
+		r.Body = guardedBody{http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes), allowed.size, func() error { return s.checkCaller(ctx) }}
 		growStack(false, 0)
 		next.ServeHTTP(w, r)
 	}
