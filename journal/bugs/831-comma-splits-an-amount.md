@@ -1,0 +1,29 @@
+# 831. An unquoted `1,250.00` is paid as 1.00
+
+Mended. 2027-01-09. X7, found by an outside test of the wallet and the service.
+
+## How it showed
+
+`ADDRESS,1,250.00,January,` under four headings paid 100 minor units, with exit code 0.
+
+## Cause
+
+Surplus cells were refused only if they had text. A writer who leaves out empty cells at the end makes no surplus at all. A comma in an earlier cell could likewise push another number into the amount's column.
+
+## Fix
+
+A line is refused if its amount and the next cell are written as one amount would be, and the file's shape allows that reading: the line is longer than another, or nothing shows that the next column holds numbers.
+So is a long line in which a later number could be the amount. Refusing every such pair would have turned away sound lists whose references have three digits.
+
+## Tests
+
+`TestADelimiterWithoutQuotesChangesNoAmount`, `TestSoundListsThatResembleSlipsAreRead`.
+
+## Cost
+
+A sound list that can be read both ways needs quotes.
+One case is left. If every line has one cell for each heading, and the next column has nothing but whole numbers, then `ADDRESS,1,250` pays 1 with the reference 250. A sound list has the same bytes.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,31 @@
+# 834. A payment to a former issuer is confirmed, and no wallet can spend it
+
+Mended. 2027-01-09. K24, found by [the attack on the formats](../format-attack.md).
+
+## How it showed
+
+After two changes of issuer, `wallet pay` paid the one in between.
+
+## Cause
+
+`Info` names only the first issuer and the expected one.
+
+## Fix
+
+Validators serve the lineage in a call of its own, from what the coordinators' last orders have left. The client checks its signatures, and the wallet refuses every issuer in it.
+
+A field of `Info` would have been simpler, but released clients compare the sites' answers, which would differ during an upgrade. A list in the map would have needed a level.
+
+## Tests
+
+`TestNoIssuersAddressIsPaidHoweverManyHaveFollowedIt`, `TestAForgedLineageIsNotPassedOnAndCallsForItShareOnePoll`.
+
+## Cost
+
+Once an issuer has been expected, a client makes one more call at its start and every three seconds.
+If it cannot learn the lineage, from validators of an earlier release or in an outage, it pays as before: stopping every payment would be out of proportion to this slip.
+The cluster still confirms such a payment from any other client, since what is valid never changes.
+
+## Attack
+
+Nobody has attacked the fix yet.

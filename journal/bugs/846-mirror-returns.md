@@ -1,0 +1,27 @@
+# 846. A mirror that returns after a restore without it pays and sells twice
+
+Mended. 2027-01-09. Found by a test of the clients.
+
+## How it showed
+
+A shop restored from its phrase alone, accepted, and traded. Its mirror came back, and it restored from that, as the command had advised. One key and request were paid twice, and a receipt was taken twice.
+
+## Cause
+
+The store from the phrase has a new name, so the old mirror's note of the last commit never heard of it. The same held for a salvage.
+
+## Fix
+
+`accept` leaves a note for the recovery phrase, which makes every earlier store of that phrase stale. Merely trying the phrase out leaves none.
+
+## Tests
+
+`TestAMirrorThatReturnsAfterARestoreWithoutItIsStale`.
+
+## Cost
+
+One more small file. Like the other note, it helps only where the cache directory is the same.
+
+## Attack
+
+Nobody has attacked the fix yet.
