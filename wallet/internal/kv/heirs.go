@@ -38,8 +38,13 @@ func (db *DB) joinHeirs() {
 
 // disinheritOthers writes beside each note of the last commit.
 func (db *DB) disinheritOthers() error {
+	alone := []string{db.seenName()}
 	for _, seen := range db.seen {
-		if err := db.writeHeirs(db.heirsBeside(seen), []string{db.seenName()}); err != nil {
+		var heirs []string
+		if db.readSealed(db.heirsBeside(seen), &heirs) == nil && slices.Equal(heirs, alone) { // each of a million owners may be accepted in turn
+			continue
+		}
+		if err := db.writeHeirs(db.heirsBeside(seen), alone); err != nil {
 			return fmt.Errorf("noting that this wallet file replaces any other with its recovery phrase: %w", err)
 		}
 	}
