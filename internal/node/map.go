@@ -52,13 +52,14 @@ func (n *node) adopt(m *clustermap.Map) {
 	nudge(n.unsaved)
 }
 
-// awaitAnyMap asks for a copy for a while. After a change of authority there is none until the map's replicas have caught up.
-func (n *node) awaitAnyMap(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Recover)
-	defer cancel()
+// awaitAnyMap asks until the node has a copy. After a change of authority there is none until the map's replicas have caught up.
+func (n *node) awaitAnyMap(ctx context.Context) error {
 	for {
-		if m, err := n.admin.Latest(ctx); m.Version > 0 || admin.IsFinal(err) || !sleep.For(ctx, admin.PollInterval) {
-			return
+		if m, _ := n.admin.Latest(ctx); m.Version > 0 {
+			return nil
+		}
+		if !sleep.For(ctx, admin.PollInterval) {
+			return ctx.Err()
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # 885. Small faults of jobs and bundles
 
-Mended. 2027-01-09. Outside tests of the core and of the operator's tools gave the first two as leads. The last two are K114 in the list of bugs at 1bac1a95.
+Mended. 2027-01-09. Outside tests of the core and of the operator's tools gave the first two as leads. The next two are K114 in the list of bugs at 1bac1a95.
 
 | how it showed | cause and fix | test |
 |---|---|---|
@@ -8,3 +8,4 @@ Mended. 2027-01-09. Outside tests of the core and of the operator's tools gave t
 | A node whose job had been called off took the next job's port. | It listened before it asked for the map. A node that a job awaits now asks first, for up to a second. | `TestANodeWhoseJobWasCalledOffLeavesItsPortsAlone` |
 | `credential add` failed when it was repeated. | The command now sees that the map lists it, and succeeds. | in `internal/cli/credential_test.go` |
 | A bundle that was unpacked twice asked for a restart. | `unpack` now compares the credentials. | `TestUnpackTakesOnlyABundleThatFitsTheHost` |
+| A restore beside undelivered coin keys wrote bundles that `unpack` said to destroy. An outside test of the operator's tools found it. | `fetch` knew an old bundle only by its credentials, and now does by any file. `unpack` now condemns only the retired node's directory. | `TestABundleWithOnlyACoinKeyIsFromBeforeARestoreToo` |

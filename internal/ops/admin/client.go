@@ -187,7 +187,7 @@ func (c *Client) gather(ctx context.Context, endpoints map[protocol.Node]cluster
 			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: "/status"})
 			errs[i] = err
 			if err == nil && json.Unmarshal(body, &report) == nil && report.Node == n {
-				report.Serial = n.Serial(endpoints[n].Generation)
+				report.Serial, report.ReceivedAt = n.Serial(endpoints[n].Generation), time.Now()
 				reports[i] = report
 			}
 		})

@@ -31,6 +31,8 @@ const (
 	placeName = "anchors.toml"
 	// bundlePlaceName counts only while there is no placeName, so a bundle that is unpacked again undoes no later choice.
 	bundlePlaceName = "bundle-anchors.toml"
+	// lostPlaceName is an empty file, which says that the replica has started on a new disk with neither.
+	lostPlaceName = "anchors-not-chosen"
 )
 
 type placeFile struct {
@@ -74,6 +76,17 @@ func (c *Cluster) AnchorPlace(node protocol.Node) (AnchorPlace, error) {
 		}
 	}
 	return AnchorsInMemory, nil
+}
+
+// LostAnchorPlace reports whether a replica lacks a choice, and has ever started so on a new disk. It remembers such a start.
+func (c *Cluster) LostAnchorPlace(node protocol.Node, newDisk bool) bool {
+	if exists(c.nodeFile(node, placeName)) || exists(c.nodeFile(node, bundlePlaceName)) {
+		return false
+	}
+	if newDisk {
+		_ = ReplaceFile(c.nodeFile(node, lostPlaceName), nil, 0o644) // or it is reported only until the next start
+	}
+	return newDisk || exists(c.nodeFile(node, lostPlaceName))
 }
 
 func readPlace(path string) (AnchorPlace, error) {

@@ -82,7 +82,7 @@ func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, cop
 	if err := credential.Save(bundle.nodeCredentialPath(node)); err != nil {
 		return err
 	}
-	if err := bundle.writeRestore(node); err != nil {
+	if err := bundle.WriteRestore(node); err != nil {
 		return err
 	}
 	switch node.Role {

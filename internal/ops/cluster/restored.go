@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -48,10 +49,17 @@ func (c *Cluster) RestoreOf(node protocol.Node) (r protocol.Restore, _ error) {
 	return r, nil
 }
 
-func (c *Cluster) writeRestore(node protocol.Node) error {
+// DoubtsRestore reports whether [Cluster.RestoreOf] would only be guessing. The node has neither
+// the file nor a map, and its generation is of a later epoch, which a restore may have begun.
+func (c *Cluster) DoubtsRestore(node protocol.Node) bool {
+	return c.Map().Version == 0 && clustermap.EpochOf(c.generation(node)) > 0 && !exists(c.nodeFile(node, restoreName))
+}
+
+// WriteRestore gives a node's directory the map's last restore, if there was one and the node came with it or after it.
+func (c *Cluster) WriteRestore(node protocol.Node) error {
 	r := c.Map().Topology.LastRestore()
 	text, err := json.Marshal(r)
-	if r.Build == "" || err != nil {
+	if r.Build == "" || r.Version > c.generation(node) || err != nil {
 		return err
 	}
 	return ReplaceFile(c.nodeFile(node, restoreName), text, 0o644)
@@ -66,9 +74,9 @@ func (c *Cluster) DestroyCredential(node protocol.Node) error {
 	return errors.Join(os.RemoveAll(c.nodeCredentialPath(node)), dir.Sync(), dir.Close())
 }
 
-// NodeFromBefore returns a node's directory in a bundle that has a credential from before the map's last restore, or "".
+// NodeFromBefore returns a node's directory in a bundle that is from before the map's last restore, or "".
 func (c *Cluster) NodeFromBefore(bundle string) string {
-	names, _ := fs.Glob(os.DirFS(bundle), "nodes/*/"+credentialName) // the pattern is good
+	names, _ := fs.Glob(os.DirFS(bundle), "nodes/*/*") // the pattern is good
 	for _, name := range names {
 		_, suffix, _ := strings.Cut(filepath.Dir(name), ".")
 		if generation, _ := strconv.ParseUint(suffix, 10, 64); generation < c.Map().Topology.LastRestore().Version {

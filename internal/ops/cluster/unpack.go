@@ -101,7 +101,7 @@ func (u *Unpacking) checkContent() error {
 func (u *Unpacking) addNode(name string) error {
 	source, home := filepath.Join(u.from, "nodes", name), filepath.Join(u.dir, "nodes", name)
 	if exists(filepath.Join(home, testamentName)) {
-		return fmt.Errorf("%s has been retired, so this bundle is of the cluster from before the restore: destroy it", name)
+		return fmt.Errorf("%s has been retired, so %s is from before the restore: destroy that directory, and unpack again. Keep the rest, which may be the only copy of the restored state", name, source)
 	}
 	newKey, err := u.bringsCoinKey(name)
 	if err != nil {

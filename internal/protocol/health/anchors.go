@@ -42,6 +42,20 @@ func (d *Disk) DurableAnchors() bool {
 	return d != nil && d.Anchors != "" && d.Anchors != anchorsInMemory && !d.AnchorsUnusable
 }
 
+// findLostAnchorChoices names the replicas whose anchors went to memory with a new disk, in a group whose others have durable ones.
+func (s *Status) findLostAnchorChoices() {
+	var names []string
+	for _, g := range s.Groups {
+		for _, r := range g.members {
+			if r != nil && r.LostAnchorChoice && g.voting.durable != 0 {
+				names = append(names, r.Node.String())
+			}
+		}
+	}
+	s.note(Degraded, names, "The choice of anchors was lost with the disk of %s, so they are in memory.",
+		"Payments may then wait after a power cut. Stop the host's nodes, and choose again with `kestrel anchors`.")
+}
+
 // MayReboot reports whether payments would go on while some sites were down together, and no group would wait once they were back.
 func (s *Status) MayReboot(sites protocol.SiteSet) bool {
 	return s.Spares(sites) && !s.wouldWait(sites)

@@ -15,9 +15,10 @@ func (g *Group) linked(a, b protocol.Site) bool {
 	return reaches(a, b) && reaches(b, a)
 }
 
-// left reports whether a member is sound, and not among some sites that are lost.
+// left reports whether a member is sound, and not among some sites that are lost. One whose
+// archive fails is left out, like one that is filling, since it may be no copy of the old outcomes.
 func (g *Group) left(site protocol.Site, lost protocol.SiteSet) bool {
-	return g.sound(site) && !lost.Has(site)
+	return g.sound(site) && !lost.Has(site) && !g.members[site].archiveFails()
 }
 
 // around returns a member's site, and those of the members left that are linked to it.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -60,6 +61,29 @@ func TestTheStatusIsNotCriticalWhileTestPaymentsSettleAtTwoSites(t *testing.T) {
 		s["validator-0-b"].Validator.Passed = true
 		if got := s.diagnose(); got.Level != Degraded || strings.Contains(fmt.Sprint(got.Problems), "No majority") {
 			t.Errorf("%s: %s, %v", name, got.Level, got.Problems)
+		}
+	}
+}
+
+func TestAReplicaWhoseArchiveFailsIsNotSpare(t *testing.T) {
+	s := healthyScene()
+	for i, site := range "abc" {
+		s["coordinator-0-"+string(site)].Disk = &Disk{ArchiveTrouble: "missing"}
+		if got := s.diagnose(); !got.Settling || got.SitesToSpare != max(1-i, 0) || got.MayReboot(protocol.SetOf(3, 4)) {
+			t.Errorf("with %d archives lost: %s", i+1, got.Summary)
+		}
+	}
+}
+
+func TestTheAskersClockDecidesBetweenTwoSitesAndTwoOthers(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		var reports []Report
+		for _, site := range []protocol.Site{1, 2, 3, 3, 4, 4} {
+			reports = append(reports, Report{Node: protocol.Node{Site: site}, Clock: now.Add(wrong * time.Duration(site/3)), ReceivedAt: now})
+		}
+		if got := MedianClock(reports); !got.Equal(now) {
+			t.Errorf("two clocks that are %v out make the time %v out", wrong, got.Sub(now))
 		}
 	}
 }
