@@ -20,7 +20,7 @@ import (
 func (d *desk) claimAs(authority *pki.Authority, provider string, p *pay) (restore.Options, *pki.Credential) {
 	credential, file := must(authority.Issue(protocol.Provider, provider)), must(os.CreateTemp(d.dir, "claims"))
 	defer file.Close()
-	must(client.WriteClaims(file, d.Cluster.ClientConfig(credential, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
+	must(client.WriteClaimsSince(file, d.Cluster.ClientConfig(credential, 0), time.Unix(0, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
 	return restore.Options{Claims: file.Name()}, credential
 }
 
@@ -138,4 +138,16 @@ func TestNothingIsFetchedIntoABundleOfTheOldCluster(t *testing.T) {
 			t.Errorf("fetched %v: %v", nodes, err)
 		}
 	}
+}
+
+// Unpacking would call the whole bundle one of the old cluster's, and advise destroying it.
+func TestAFetchAddsNothingToABundleOfACoinKey(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	to, home := d.delivery(""), filepath.Join(d.Cluster.BundleDir(d.Cluster.Nodes[shardA].Host), "nodes", "checker-0-a")
+	to.Out = ""
+	check(os.MkdirAll(home, 0o700))
+	check(os.WriteFile(filepath.Join(home, "coin.key"), nil, 0o600))
+	_, nodes, err := d.afresh().Fetch(t.Context(), to)
+	wantError[[]*restore.Fetched](t, "still has a bundle of the old cluster")(nodes, err)
 }

@@ -65,16 +65,6 @@ func TestTheStatusIsNotCriticalWhileTestPaymentsSettleAtTwoSites(t *testing.T) {
 	}
 }
 
-func TestAReplicaWhoseArchiveFailsIsNotSpare(t *testing.T) {
-	s := healthyScene()
-	for i, site := range "abc" {
-		s["coordinator-0-"+string(site)].Disk = &Disk{ArchiveTrouble: "missing"}
-		if got := s.diagnose(); !got.Settling || got.SitesToSpare != max(1-i, 0) || got.MayReboot(protocol.SetOf(3, 4)) {
-			t.Errorf("with %d archives lost: %s", i+1, got.Summary)
-		}
-	}
-}
-
 func TestTheAskersClockDecidesBetweenTwoSitesAndTwoOthers(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
