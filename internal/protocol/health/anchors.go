@@ -58,7 +58,7 @@ func (s *Status) findLostAnchorChoices() {
 
 // MayReboot reports whether payments would go on while some sites were down together, and no group would wait once they were back.
 func (s *Status) MayReboot(sites protocol.SiteSet) bool {
-	return s.Spares(sites) && !s.wouldWait(sites)
+	return s.Settling && s.Spares(sites) && !s.wouldWait(sites)
 }
 
 // wouldWait reports whether a group that can decide now could not after some sites had rebooted together.

@@ -39,9 +39,9 @@ func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.Site
 	return len(leaders) > 0 && (len(r.Unreached) == 0 || !slices.ContainsFunc(leaders, shut))
 }
 
-// Spares reports whether payments would settle without some sites. Whatever says that a site may be stopped goes by this.
+// Spares reports whether what is left without some sites could settle payments. Whatever says that a site may be stopped goes by this.
 func (s *Status) Spares(lost protocol.SiteSet) bool {
-	return s.Settling && s.survives(lost) && (s.unforked == nil || s.unforked.survives(lost))
+	return s.survives(lost) && (s.unforked == nil || s.unforked.survives(lost))
 }
 
 // Needs reports whether payments could settle with a node, and not without it. It is false if
