@@ -12,8 +12,9 @@ With neither `restore.json` nor a map, the node took its cluster for the one of 
 
 ## Fix
 
-A node that has neither file, and whose generation is late enough to be a restored one, first fetches the map, and writes `restore.json` from it. `TestTheBackupsOfTheSecondReleaseAreRestored` ends with this case.
+A node that has neither file, and no data, and whose generation is late enough to be a restored one, first fetches the map, and writes `restore.json` from it. `TestTheBackupsOfTheSecondReleaseAreRestored` ends with this case.
+Our first fix made a node with data wait too. Five replicas of a map that had been founded again could then never have started, had all copies been lost.
 
 ## Cost
 
-Such a node exits if nobody gives it the map within ten seconds, and says which file to copy.
+Such a node waits until somebody gives it the map, and logs which file to copy.

@@ -49,16 +49,17 @@ func (c *Cluster) RestoreOf(node protocol.Node) (r protocol.Restore, _ error) {
 	return r, nil
 }
 
-// MayHaveLostRestore reports whether a node is late enough to be of a restored cluster, and has neither of the files that would say so.
-func (c *Cluster) MayHaveLostRestore(node protocol.Node) bool {
-	return clustermap.EpochOf(c.generation(node)) > 0 && !exists(c.nodeFile(node, restoreName)) && !exists(c.mapPath(node))
+// DoubtsRestore reports whether [Cluster.RestoreOf] would only be guessing. The node has neither
+// the file nor a map, and its generation is of a later epoch, which a restore may have begun.
+func (c *Cluster) DoubtsRestore(node protocol.Node) bool {
+	return c.Map().Version == 0 && clustermap.EpochOf(c.generation(node)) > 0 && !exists(c.nodeFile(node, restoreName))
 }
 
-// KeepRestore writes the map's last restore into a node's directory, if there has been one.
-func (c *Cluster) KeepRestore(node protocol.Node) error {
+// WriteRestore gives a node's directory the map's last restore, if there was one and the node came with it or after it.
+func (c *Cluster) WriteRestore(node protocol.Node) error {
 	r := c.Map().Topology.LastRestore()
 	text, err := json.Marshal(r)
-	if r.Build == "" || err != nil {
+	if r.Build == "" || r.Version > c.generation(node) || err != nil {
 		return err
 	}
 	return ReplaceFile(c.nodeFile(node, restoreName), text, 0o644)
