@@ -1,6 +1,13 @@
 package dispatch
 
-import "kestrel.example/kestrel/internal/protocol"
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// RoundTrip returns what a coordinator's replicas have measured between their sites.
+func (d *Dispatcher) RoundTrip(group uint16) time.Duration { return d.coordinators.RoundTrip(group) }
 
 // Poll puts a question to every replica of a coordinator, once, and passes on each site's first answer until stop is called.
 func (d *Dispatcher) Poll(group uint16, question protocol.Polled, heard func(protocol.Node, protocol.Polled)) (stop func()) {

@@ -50,9 +50,11 @@ func (g *Gateway) pollAuthorities(ctx context.Context) (all []money.Authority, w
 
 // Authorities is the one call of the audit service that runs no audit. Its answer is no longer than a client reads.
 func (g *Gateway) Authorities(ctx context.Context, _ *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error) {
-	all, _, err := g.pollAuthorities(ctx)
+	all, whole, err := g.pollAuthorities(ctx)
 	if err != nil {
 		return nil, err
+	} else if len(all) == 0 && !whole {
+		return nil, refusal(connect.CodeUnavailable, "too few of the coordinators' replicas have answered: try again")
 	}
 	if response := firstThatFit(all); len(response.Authorities) == len(all) {
 		return connect.NewResponse(response), nil

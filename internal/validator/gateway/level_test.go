@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -68,6 +69,8 @@ func TestTrapC14ASuccessorCanLookUpItsAuthorityCoin(t *testing.T) {
 type eagerReplicas struct{}
 
 func (eagerReplicas) Homes() protocol.Homes { return protocol.Homes{Founders: 2} }
+
+func (eagerReplicas) RoundTrip(uint16) time.Duration { return 0 }
 
 func (eagerReplicas) Poll(group uint16, question protocol.Polled, heard func(protocol.Node, protocol.Polled)) func() {
 	answer := new(protocol.Proofs)

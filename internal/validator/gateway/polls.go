@@ -23,11 +23,15 @@ type Replicas interface {
 	// Poll asks every replica of a coordinator, and passes on each site's first answer until stop is called.
 	Poll(group uint16, question protocol.Polled, heard func(protocol.Node, protocol.Polled)) (stop func())
 	Homes() protocol.Homes
+	// RoundTrip returns what a coordinator's replicas have measured between their sites.
+	RoundTrip(group uint16) time.Duration
 }
 
 const (
 	// pollTimeout is how long the answers of silent sites are awaited, if the others' are not enough.
 	pollTimeout = timing.Failover
+	// pollTrips stretches that on slow links. It allows for the handshakes of a new connection.
+	pollTrips = 3
 	// enoughSites can always answer. It leaves a proof one signature to spare.
 	enoughSites = protocol.Sites/2 + 1
 )
@@ -42,11 +46,12 @@ func (g *Gateway) poll(ctx context.Context, questions map[uint16]protocol.Polled
 		protocol.Polled
 	}
 	answers, awaited := make(chan answer, len(questions)*protocol.Sites), map[uint16]int{}
+	var trip time.Duration
 	for group, question := range questions {
-		awaited[group] = protocol.Sites
+		awaited[group], trip = protocol.Sites, max(trip, g.config.Replicas.RoundTrip(group))
 		defer g.config.Replicas.Poll(group, question, func(from protocol.Node, m protocol.Polled) { answers <- answer{from, m} })()
 	}
-	for late := time.After(pollTimeout); len(awaited) > 0; {
+	for late := time.After(timing.Stretch(pollTimeout, pollTrips, trip)); len(awaited) > 0; {
 		select {
 		case a := <-answers:
 			if awaited[a.from.Group]--; take(a.from, a.Polled) || awaited[a.from.Group] <= 0 {
@@ -69,24 +74,64 @@ func (s providerService) Proofs(ctx context.Context, r *connect.Request[api.Proo
 	if err != nil {
 		return nil, err
 	}
-	q := homeQuestions{refs, newAnswers[int](len(refs))}
-	homes, err := await(ctx, s.Gateway, q, q.answers)
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout-pollTimeout) // which leaves time to send what there is
+	defer cancel()
+	q := proofQuestions{refs, newAnswers[protocol.Ref](len(refs))}
+	admitted, err := await(ctx, s.Gateway, q, q.answers)
 	if err != nil {
 		return nil, err
 	}
-	proofs, byHome, questions := make([]*api.Proof, len(refs)), map[uint16][]*api.Proof{}, map[uint16]protocol.Polled{}
-	for i, home := range homes {
-		if proofs[i] = new(api.Proof); home == noHome {
-			continue
+	response := new(api.ProofsResponse)
+	var wanted []wantedProof
+	for i, question := range admitted {
+		if response.Proofs = append(response.Proofs, new(api.Proof)); question != (protocol.Ref{}) {
+			wanted = append(wanted, wantedProof{refs[i], question, response.Proofs[i]})
 		}
-		ask, begun := questions[uint16(home)].(*protocol.ProofAsk)
+	}
+	homes := s.config.Replicas.Homes()
+	if err := s.prove(ctx, wanted, homes); err != nil {
+		return nil, err
+	}
+	s.proveAtNewHomes(ctx, wanted, homes)
+	return connect.NewResponse(response), nil
+}
+
+type wantedProof struct {
+	ref      money.Ref
+	question protocol.Ref
+	*api.Proof
+}
+
+// prove adds the attestations of each payment's home.
+func (g *Gateway) prove(ctx context.Context, wanted []wantedProof, homes protocol.Homes) error {
+	byHome, questions := map[uint16][]*api.Proof{}, map[uint16]protocol.Polled{}
+	for _, w := range wanted {
+		home := homes.Of(&w.question)
+		ask, begun := questions[home].(*protocol.ProofAsk)
 		if !begun {
 			ask = new(protocol.ProofAsk)
 		}
-		ask.Refs, questions[uint16(home)], byHome[uint16(home)] = append(ask.Refs, refs[i]), ask, append(byHome[uint16(home)], proofs[i])
+		w.Attestations = nil
+		ask.Refs, questions[home], byHome[home] = append(ask.Refs, w.ref), ask, append(byHome[home], w.Proof)
 	}
-	err = s.poll(ctx, questions, func(from protocol.Node, m protocol.Polled) bool { return attest(byHome[from.Group], from, m) })
-	return connect.NewResponse(&api.ProofsResponse{Proofs: proofs}), err
+	return g.poll(ctx, questions, func(from protocol.Node, m protocol.Polled) bool { return attest(byHome[from.Group], from, m) })
+}
+
+// proveAtNewHomes does what it can for the payments that have no proof because they have moved. A replica
+// does not say so, but a question about a payment's outcome finds its home, and teaches that to the validator.
+func (g *Gateway) proveAtNewHomes(ctx context.Context, wanted []wantedProof, tried protocol.Homes) {
+	wanted = slices.DeleteFunc(wanted, func(w wantedProof) bool { return len(w.Attestations) >= money.ProofSites })
+	if len(wanted) == 0 {
+		return
+	}
+	q := outcomeQuestions{answers: newAnswers[api.Reason](len(wanted))}
+	for _, w := range wanted {
+		q.refs = append(q.refs, w.ref)
+	}
+	if _, err := await(ctx, g, q, q.answers); err == nil {
+		homes := g.config.Replicas.Homes()
+		_ = g.prove(ctx, slices.DeleteFunc(wanted, func(w wantedProof) bool { return homes.Of(&w.question) == tried.Of(&w.question) }), homes)
+	}
 }
 
 // attest adds one replica's signatures to the proofs that it was asked for, and reports whether all have enough.
@@ -102,22 +147,18 @@ func attest(proofs []*api.Proof, from protocol.Node, answer protocol.Polled) boo
 	return !slices.ContainsFunc(proofs, func(p *api.Proof) bool { return len(p.Attestations) < enoughSites })
 }
 
-// homeQuestions is a request for proofs, while it is priced and waits its turn. Its answers are the payments' homes.
-type homeQuestions struct {
+// proofQuestions is a request for proofs, while it is priced and waits its turn. Its answers name the payments as the coordinators do, or are zero for those that were refused.
+type proofQuestions struct {
 	refs    []money.Ref
-	answers *answers[int]
+	answers *answers[protocol.Ref]
 }
 
-// noHome is the answer for a payment that was refused.
-const noHome = -1
+func (proofQuestions) ItemBytes(int) int            { return intake.ProofBytes }
+func (q proofQuestions) Refuse(i int, _ api.Reason) { q.answers.put(i, protocol.Ref{}) }
 
-func (homeQuestions) ItemBytes(int) int            { return intake.ProofBytes }
-func (q homeQuestions) Refuse(i int, _ api.Reason) { q.answers.put(i, noHome) }
-
-func (q homeQuestions) start(w *worker, j *intake.Job) {
-	homes := w.config.Replicas.Homes()
+func (q proofQuestions) start(w *worker, j *intake.Job) {
 	for i := j.From; i < j.To; i++ {
-		q.answers.put(i, int(homes.Of(new(w.checker.Question(q.refs[i])))))
+		q.answers.put(i, w.checker.Question(q.refs[i]))
 	}
 }
 

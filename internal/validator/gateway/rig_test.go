@@ -26,6 +26,7 @@ import (
 // A fakeCore confirms every swap unless it is told to reject, and remembers what it has seen.
 type fakeCore struct {
 	stalled     atomic.Bool
+	asked       atomic.Bool       // for an outcome
 	shedPercent [2]atomic.Uint32  // by coordinator
 	audits      chan audit.Result // an audit fails if this is empty
 
@@ -60,6 +61,7 @@ func (c *fakeCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(i
 }
 
 func (c *fakeCore) Ask(refs []protocol.Ref, reply func(int, protocol.Answer)) {
+	c.asked.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, ref := range refs {
