@@ -44,9 +44,13 @@ type delivery struct {
 
 func (a account) deliveryKey(ref money.Ref) []byte { return a.key(deliveryTable, ref.Digest[:]) }
 
-// addDelivery reports whether it has given a payment its one delivery, which a repeat may be the first to ask for. The caller saves the payment.
+// addDelivery reports whether it has given a payment its one delivery, which a repeat may be the first to ask for,
+// or may send elsewhere while it waits. The caller saves the payment.
 func (a account) addDelivery(s *saved, address string) bool {
-	if address == "" || s.Delivers || !s.mayHavePaid() {
+	if address == "" || !s.mayHavePaid() {
+		return false
+	}
+	if waiting := new(delivery); s.Delivers && (!load(a.tx, a.deliveryKey(s.Ref), waiting) || waiting.URL == address) {
 		return false
 	}
 	s.Delivers = true

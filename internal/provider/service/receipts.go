@@ -88,16 +88,26 @@ func (s *server) takeReceipt(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, connect.CodeInvalidArgument, "%.200s", err)
 		return
 	}
-	payee, err := s.Store.Wallet(r.PathValue("owner"))
-	if err == nil {
-		_, err = payee.Take(r.Context(), s.Cluster, receipt, wallet.FromPayer(r.Context().Value(callerKey{}).(bearer).Name))
-	}
-	if err != nil && !errors.Is(err, wallet.ErrReceived) { // the caller is another bank, which must not learn who has an account here
+	if err := s.keep(r.Context(), r.PathValue("owner"), receipt); err != nil { // the caller is another bank, which must not learn who has an account here
 		s.Log.Info("a receipt was not taken", "payment", receipt.Coin.Payment, "error", err)
 		refuse(w, r, connect.CodeUnavailable, "the receipt was not taken")
 		return
 	}
 	fmt.Fprintln(w, "{}")
+}
+
+// keep fails while the owner's wallet is stale. Its bank may yet go back to a later copy, which must then get the receipt too.
+func (s *server) keep(ctx context.Context, owner string, receipt wallet.Receipt) error {
+	payee, err := s.Store.Wallet(owner)
+	if err != nil {
+		return err
+	}
+	_, err = payee.Take(ctx, s.Cluster, receipt, wallet.FromPayer(ctx.Value(callerKey{}).(bearer).Name))
+	if err != nil && !errors.Is(err, wallet.ErrReceived) {
+		return err
+	}
+	balance, err := payee.Balance()
+	return cmp.Or(err, balance.Err())
 }
 
 // A deliverer posts each saved receipt until its host answers with a status from 200 to 299.
@@ -113,6 +123,7 @@ type deliverer struct {
 }
 
 type try struct {
+	address  string
 	failures int
 	next     time.Time // zero while one is under way
 }
@@ -156,7 +167,7 @@ func (d *deliverer) isDue(address string, ref money.Ref) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t, tried := d.tries[ref]
-	return d.Hosts.lists(address) && d.toHost[hostOf(address)] < maxPostsToHost && (!tried || !t.next.IsZero() && time.Now().After(t.next))
+	return d.Hosts.lists(address) && d.toHost[hostOf(address)] < maxPostsToHost && (!tried || !t.next.IsZero() && (time.Now().After(t.next) || t.address != address))
 }
 
 func (d *deliverer) begin(delivery wallet.Delivery) bool {
@@ -166,7 +177,11 @@ func (d *deliverer) begin(delivery wallet.Delivery) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.toHost[hostOf(delivery.URL)]++
-	d.tries[delivery.Receipt.Ref] = try{failures: d.tries[delivery.Receipt.Ref].failures}
+	next := try{address: delivery.URL}
+	if last := d.tries[delivery.Receipt.Ref]; last.address == next.address {
+		next.failures = last.failures
+	}
+	d.tries[delivery.Receipt.Ref] = next
 	return true
 }
 
@@ -180,7 +195,7 @@ func (d *deliverer) end(delivery wallet.Delivery, err error) {
 		return
 	}
 	failures := d.tries[ref].failures
-	if d.tries[ref] = (try{failures + 1, time.Now().Add(timing.Backoff(firstWait, longestWait, failures))}); failures == 3 {
+	if d.tries[ref] = (try{delivery.URL, failures + 1, time.Now().Add(timing.Backoff(firstWait, longestWait, failures))}); failures == 3 {
 		d.Log.Warn("a receipt is not being taken", "host", host, "payment", delivery.Receipt.Coin.Payment, "error", err)
 	}
 }

@@ -194,3 +194,53 @@ func TestWithTLSNothingIsServedInTheClear(t *testing.T) {
 		response.Body.Close()
 	}
 }
+
+func TestAWaitingReceiptGoesToTheAddressOfARenewedRequest(t *testing.T) {
+	refused, taken := make(chan bool, 100), make(chan bool, 100)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/new" {
+			taken <- true
+		} else {
+			http.NotFound(w, r)
+			refused <- true
+		}
+	}))
+	defer host.Close()
+	w, call := start(t, must(ParseHosts(host.URL)))
+	token, r := grant(w, "a", wallet.RolePay, 100), wallet.Request{To: payee, Amount: 5, Reference: "tea", Expiry: 1 << 40}
+	pay := func(path string, posted chan bool) {
+		r.ReceiptURL = host.URL + path
+		call(token, "Pay", `{"owner": "default", "key": "k", "request": "`+r.URI()+`"}`)
+		select {
+		case <-posted:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("nothing was posted to %s", path)
+		}
+	}
+	pay("/old", refused)
+	pay("/new", taken)
+}
+
+func TestAStaleWalletHasAReceiptPostedAgain(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	store := must(wallet.RestoreKeys(filepath.Join(t.TempDir(), "w"), wallet.NewPhrase(), money.Network{}, payee, wallet.Options{}))
+	defer store.Close()
+	s, w := &server{Options: Options{Store: store, Cluster: obliging{}, Log: slog.New(slog.DiscardHandler)}}, must(store.Wallet(wallet.DefaultOwner))
+	receipt := wallet.Receipt{Coin: money.Coin{Payment: money.Ref{}.ID(money.Network{}), Output: money.Output{Owner: w.Address(), Value: 100}}}
+	post := func() int {
+		ctx, answer := context.WithValue(t.Context(), callerKey{}, bearer{Caller: wallet.Caller{Name: "bank"}}), httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(`{"receipt": "`+receipt.String()+`"}`))
+		request.SetPathValue("owner", wallet.DefaultOwner)
+		s.takeReceipt(answer, request)
+		return answer.Code
+	}
+	for range 2 {
+		if status := post(); status != http.StatusServiceUnavailable {
+			t.Errorf("a stale wallet answers %d", status)
+		}
+	}
+	must(0, w.Accept())
+	if status := post(); status != http.StatusOK || must(w.Balance()).Spendable != 100 {
+		t.Errorf("once accepted it answers %d, and has %+v", status, must(w.Balance()))
+	}
+}
