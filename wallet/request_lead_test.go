@@ -32,3 +32,19 @@ func TestARequestLastsAsLongAsItShouldWhileTheClustersTimeIsAhead(t *testing.T) 
 	wantError(t, errorOf(payer.PayRequest(ctx, l, tardy)), "expired")
 	wantErrorIs(t, errorOf(shop.Receive(ctx, l, receiptOf(must(payer.Pay(ctx, l, tardy.To, 20))))), wallet.ErrMismatch)
 }
+
+// receiveWhenTheLeadIs pays a request at once, while the cluster's time is a window ahead, and shows the receipt once that lead has shrunk.
+func receiveWhenTheLeadIs(t *testing.T, left time.Duration) error {
+	l := ledgerAhead{newLedger(), window}
+	payer, shop := funded(t, l.ledger, 100), create(t)
+	l.elapsed = l.lead
+	receipt := receiptOf(must(payer.PayRequest(t.Context(), l, must(shop.NewRequest("tea", 30, time.Now().Add(30*time.Second))))))
+	l.elapsed, l.lead = 10*(l.lead-left)+left, left
+	return errorOf(shop.Receive(t.Context(), l, receipt))
+}
+
+func TestAPaymentOfARequestDoesNotBecomeLateAsTheHostsCatchUp(t *testing.T) {
+	for _, left := range []time.Duration{window - 5*time.Second, 2 * time.Second} {
+		wantErrorIs(t, receiveWhenTheLeadIs(t, left), nil)
+	}
+}

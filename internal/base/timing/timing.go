@@ -38,6 +38,10 @@ const (
 	GiveUp = Settle + Failover
 )
 
+// CatchUpFactor is how many seconds the hosts' clocks take to gain one on a log time that is ahead.
+// Meanwhile a coordinator holds a ninth more outcomes in memory.
+const CatchUpFactor = 10
+
 // Stretch lengthens a timeout that waits for so many round trips, by what each takes beyond [RoundTrip].
 // Replicas measure that time for their group, and tell it to whoever probes them.
 func Stretch(timeout time.Duration, trips int, measured time.Duration) time.Duration {

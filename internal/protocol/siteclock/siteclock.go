@@ -23,9 +23,6 @@ import (
 const (
 	// tolerance is how far a host's clock may be behind log time and still be used, since no two clocks quite agree.
 	tolerance = time.Second
-	// catchUpFactor is how many seconds the hosts' clocks take to gain one on a log time that is ahead.
-	// Meanwhile a coordinator holds a ninth more outcomes in memory.
-	catchUpFactor = 10
 	// tellInterval is how often a replica tells its site of a log time that is ahead.
 	tellInterval = timing.Failover / 2
 	// believedFor is how long its word holds, so that a false one ends with the replica that gave it.
@@ -40,7 +37,7 @@ type mark struct {
 
 func (m mark) read(now time.Duration) time.Time {
 	elapsed := now - m.at
-	return m.wall.Add(elapsed - elapsed/catchUpFactor)
+	return m.wall.Add(elapsed - elapsed/timing.CatchUpFactor)
 }
 
 // A Clock is a node's [env.Env], but for its time of day.

@@ -1,0 +1,30 @@
+# 850. After a restore, a request that was paid in time is called late
+
+Mended in part. 2027-01-09. Found by a test of the clients.
+
+## How it showed
+
+A request of 30 s was paid at once. Its receipt, 45 s later, was listed as a refund owed.
+
+## Cause
+
+Payer and payee each add the cluster's present lead to the request's expiry, and that lead shrinks.
+
+## Fix
+
+The payee allows for what the lead can have lost, which is a second in ten.
+
+One case is left: the payment is made during a lead, and shown after both the request and the lead have ended. No validator then remembers the lead.
+The payer cannot leave room either, since an expiry before the request's may have passed by the cluster's clock. The coin is kept, as a refund owed.
+
+## Tests
+
+`TestAPaymentOfARequestDoesNotBecomeLateAsTheHostsCatchUp`. `TestAPaymentOfARequestIsNotLateOnceTheHostsHaveCaughtUp` shows what is left, and fails.
+
+## Cost
+
+During a lead, a payment that is late by a tenth of a window may count as in time.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,10 @@
+//go:build findings
+
+package wallet_test
+
+import "testing"
+
+// Once the hosts have caught up, nothing tells a payee that the cluster's time was ever ahead.
+func TestAPaymentOfARequestIsNotLateOnceTheHostsHaveCaughtUp(t *testing.T) {
+	wantErrorIs(t, receiveWhenTheLeadIs(t, 0), nil)
+}
