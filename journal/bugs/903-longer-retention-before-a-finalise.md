@@ -18,4 +18,4 @@ The review suggested pruning nothing at level 0. That would have left the guess 
 
 ## Cost
 
-Outcomes are kept longer, by the time between the retention's start and the last change of leader at level 0. Setting the period to `forever` and back ends that.
+Outcomes are kept longer, by the time between the retention's start and the last change of leader at level 0.

@@ -19,4 +19,4 @@ Logging the period in each coordinator group would also do, and needs a new leve
 
 ## Cost
 
-Outcomes are kept longer by any time in which their leader cannot reach the map, and by two seconds after each start. With a retention, each coordinator replica asks the map's five replicas once a second.
+Nothing is deleted while a leader cannot reach the map, or for two seconds after its start. With a retention, each coordinator replica asks the map's five replicas once a second.

@@ -58,3 +58,27 @@ func TestARetentionThatIsDatedAheadPrunesNoOutcomeEarly(t *testing.T) {
 	s.settle(leader)
 	leader.expectOutcome(p, protocol.Confirmed)
 }
+
+// The period was set under two clocks that were a year ahead. Three leap as far, some time later.
+func TestARetentionThatIsDatedAheadLetsNoLaterLeapPruneEarly(t *testing.T) {
+	s := newStage(t)
+	in, topology := s.coinAt(left), keeping(2*windowSeconds, s.agreed+int64(year/time.Second))
+	leader := s.open(in)
+	leader.SetLevel(release.Stamps)
+	p := leader.payment(coins{in}, coins{s.coinAt(right)})
+	leader.submit(p)
+	s.settle(leader)
+	s.expect(p, protocol.Confirmed)
+	leader.SetTopology(topology)
+	s.agreed++
+	s.settle(leader)
+
+	s.agreed += int64(year / time.Second)
+	s.settle(leader)
+	leader.expectOutcome(p, protocol.Confirmed)
+	leader = leader.successor()
+	leader.SetTopology(topology)
+	s.agreed++
+	s.settle(leader)
+	leader.expectOutcome(p, protocol.Confirmed)
+}
