@@ -124,7 +124,16 @@ func TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn(t *testing.T) {
 	stopBackup()
 	backingUp.Wait()
 	c.says("backup verify --from "+store, "balances")
-	c.check(os.Rename(filepath.Join(store, "objects"), filepath.Join(oldStore, "objects")))
+	for _, name := range []string{"identity", "objects"} {
+		c.check(os.Rename(filepath.Join(store, name), filepath.Join(oldStore, name)))
+	}
+	objects, err := filepath.Glob(filepath.Join(oldStore, "objects", "*", "*"))
+	c.check(err)
+	for _, object := range objects {
+		if number, _, _ := strings.Cut(filepath.Base(object), "-"); number > filepath.Base(slices.Max(records)) {
+			c.check(os.Remove(object)) // which the store did not have before the rotation
+		}
+	}
 	c.check(os.Mkdir(filepath.Join(oldStore, "index"), 0o700))
 	for _, record := range records {
 		c.check(os.Rename(record, filepath.Join(oldStore, "index", filepath.Base(record))))

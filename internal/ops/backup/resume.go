@@ -175,10 +175,18 @@ func (s *shipper) restoredSince(version uint64) bool {
 	return false
 }
 
+func (s *shipper) epochOfFile() (epoch uint64) {
+	for _, at := range s.Cluster.Nodes {
+		epoch = max(epoch, clustermap.EpochOf(at.Generation))
+	}
+	return epoch
+}
+
 // adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.
+// A map that was founded again may lack something that the stored one has, which would then shut it out for good.
 func (s *shipper) adoptStoredMap(ctx context.Context, ref Ref) {
 	if text, err := s.reader.object(ctx, ref); err == nil {
-		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.WithRetired()}).DecodeCopy(text, nil); err == nil {
+		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.WithRetired()}).DecodeCopy(text, nil); err == nil && m.Epoch() >= s.epochOfFile() {
 			s.Cluster.Adopt(m)
 		}
 	}

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -92,4 +94,22 @@ func TestNoStoreIsBegunUntilTheMapSaysThatThereWasNone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheStoredMapGivesWayToTheClusterFileOfALaterFounding(t *testing.T) {
+	withRig(t, func(r *rig) {
+		stored := r.Map().Next()
+		must(0, must(cluster.ReadOffline(r.OfflineDir(), r.Cluster)).SignFirst(r.Cluster, stored))
+		ref := must(r.reader().PutObject(r.t.Context(), 1, cluster.EncodeCopy(stored)))
+		for generation, want := range map[uint64]uint64{0: stored.Version, clustermap.FirstVersion(1): 0} {
+			s, node := r.shipper(), protocol.Node{Role: protocol.Map}
+			s.Cluster, s.Credential = must(cluster.Load(r.Path())), r.credential
+			endpoint := s.Cluster.Nodes[node]
+			endpoint.Generation = generation
+			s.Cluster.Nodes[node] = endpoint
+			if s.adoptStoredMap(r.t.Context(), ref); s.Cluster.Map().Version != want {
+				r.t.Errorf("with replicas of generation %d, it goes by version %d", generation, s.Cluster.Map().Version)
+			}
+		}
+	})
 }

@@ -1,0 +1,21 @@
+# 872. A backup stays on an old map, and is called sound
+
+Mended. 2027-01-09. It was in 1bac1a95.
+
+## How it showed
+
+An outside test of operators' tools founded the map again without a revocation that the backup had seen, restarted the backup, and added a shard. The store was called current and sound.
+Its restore lost 1,294 of 2,125 confirmed payments.
+
+## Cause
+
+The backup refused the new map, as a node would, and took its stored one again at each start. It went on calling itself current by the old map's groups.
+
+## Fix
+
+Since [860](860-backup-misses-a-shards-life.md), a backup that hears no replica of its map claims no later payments, and since [871](871-rotation-forgets-a-dead-backup.md) the status names it.
+Its stored map now also gives way to a cluster file of a later founding, so a restart with that mends it. The test is `TestTheStoredMapGivesWayToTheClusterFileOfALaterFounding`.
+
+## Cost
+
+The backup then lacks the lost revocation, as the cluster does.
