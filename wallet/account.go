@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"time"
 
-	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
@@ -131,27 +130,6 @@ func (a account) setAuthority(next money.Authority) {
 	o, _ := a.owner()
 	o.Authority, o.Lineage = &next.Coin, next.Lineage
 	a.setOwner(o)
-}
-
-// noteStaleAt moves StaleAt on, if the wallet is stale.
-func (a account) noteStaleAt(now time.Time) {
-	o, _ := a.owner()
-	if a.mayPay() != nil && o.StaleAt < now.Unix() {
-		o.StaleAt = now.Unix()
-		a.setOwner(o)
-	}
-}
-
-// date moves StaleAt on to the cluster's time, if the wallet is stale, or was accepted before it had heard that time.
-func (a account) date(info client.Info) {
-	o, _ := a.owner()
-	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
-		a.other(DefaultOwner).date(info)
-	}
-	if stale := a.mayPay() != nil; stale || o.Undated {
-		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
-		a.setOwner(o)
-	}
 }
 
 func (a account) totals() (t totals) {

@@ -239,9 +239,9 @@ func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequ
 	case err != nil:
 		return nil, invalid(err)
 	case in.Sale != "" && len(in.Coin) == 0 && (in.Amount == nil || *in.Amount > 0):
-		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, nil)...)
+		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, in.KeyMade)...)
 	case in.Sale == "" && notCoin == nil && in.Amount == nil:
-		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, nil)...)
+		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, in.KeyMade)...)
 	default:
 		return nil, invalid(errors.New("give a sale and perhaps an amount above 0, or else the body of a coin"))
 	}

@@ -16,7 +16,9 @@ import (
 //
 //   - gets the first payment, if it asks for the same thing;
 //   - gets [ErrConflict], if it asks for something else;
-//   - gets [ErrMaybePaid], if the wallet cannot read the row or may have lost it.
+//   - gets [ErrMaybePaid], if the wallet cannot read the row or may have lost it: see [history].
+//
+// A payment that a restore of the cluster has lost is rejected, and is never made again under its key: see [saved.lost].
 
 var (
 	// ErrConflict means that a key, a request or a refund has been used for a payment with other contents.
@@ -48,37 +50,6 @@ func KeyMadeAt(made time.Time) PayOption { return func(o *payOptions) { o.keyMad
 // WithReference gives [Wallet.Pay] or [Wallet.Take] a text for the statement. A request has its own.
 func WithReference(reference string) PayOption {
 	return func(o *payOptions) { o.reference = reference }
-}
-
-// keyClockError is how far a caller's clock may be from the cluster's.
-const keyClockError = 30 * time.Second
-
-// checkKeyIsNew is for a key that has no row.
-func (a account) checkKeyIsNew(key callerKey, o payOptions, c Cluster) error {
-	if key.Name == "" {
-		return nil
-	}
-	if o.keyMade.After(clusterTime(c.Info()).Add(keyClockError)) {
-		return passing(errors.New("the key is dated in the future: set the caller's clock"))
-	}
-	if a.date(c.Info()); a.wasStaleSince(o.keyMade.Unix()) {
-		return mark(fmt.Errorf("the key %q is not dated after the wallet lost some of its history, so %w: if the key is newer, say when it was made; if not, ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
-	}
-	return nil
-}
-
-// wasStaleSince reports whether the account may have lost something that followed a time on its caller's clock.
-func (a account) wasStaleSince(unix int64) bool {
-	o, _ := a.owner()
-	return o.StaleAt > 0 && unix <= o.StaleAt+int64(keyClockError/time.Second)
-}
-
-// dateIfDoubted returns its error. A refusal saves nothing, and would leave a wallet that has yet to hear the cluster's time to refuse for ever.
-func (w *Wallet) dateIfDoubted(c Cluster, err error) error {
-	if errors.Is(err, errLostHistory) {
-		w.update(func(a account) error { a.date(c.Info()); return nil })
-	}
-	return err
 }
 
 // WithKey names a payment by a key that the caller chooses, such as an invoice's number. A wallet pays at most once
@@ -261,10 +232,8 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 			return saved{}, err
 		}
 		knownUnpaid = true
-		if d != nil {
-			err = d.checkUnpaid(a, c) // which has its own dates
-		} else {
-			err = a.checkKeyIsNew(key, o, c)
+		if err = a.history(c.Info()).checkKeyIsNew(key, o.keyMade); err == nil && d != nil {
+			err = d.checkUnpaid(a, c) // neither vouches for the other: a request that is made again has a new date
 		}
 		if err := cmp.Or(err, badPayee); err != nil {
 			return saved{}, err

@@ -206,7 +206,7 @@ func (b *batch) checkUnpaid(a account, c Cluster) error {
 	if _, _, found := b.latest(a); !found && a.tx.Get(b.row(a)) != nil {
 		return errLostBySalvage
 	}
-	if a.date(c.Info()); a.wasStaleSince(b.began) {
+	if a.history(c.Info()).mayLackSince(b.began) {
 		return errLostHistory
 	}
 	return nil
@@ -295,7 +295,7 @@ func (a account) beginList(c Cluster, key callerKey, o payOptions, batches []*ba
 	}
 	if err == nil && !used {
 		_, _, err = a.keyUse(alias)
-		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(key, o, c))
+		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(key, o.keyMade))
 		if err == nil && key.Name == contentsKeyPrefix+key.Terms.List {
 			err = a.checkNoCorrection(batches)
 		}

@@ -83,7 +83,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		case len(unspent) == 0:
 			return errors.New("no such money is reserved: it has been captured or released, or its payment is not confirmed")
 		}
-		row = takenToken{t.String(), key.Name, a.mayPay() != nil || a.mayHaveLost(t.receipt.Ref.Expiry, info)}
+		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
 		return nil

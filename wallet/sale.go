@@ -13,8 +13,10 @@ import (
 func (w *Wallet) RefundSale(ctx context.Context, c Cluster, reference string, amount uint64, to money.Owner, options ...PayOption) (Payment, error) {
 	sale, err := w.Request(reference)
 	if err != nil {
-		if b, unread := w.Balance(); unread != nil || b.Err() != nil {
+		if doubted, unread := read(w, account.mayLackAnything); unread != nil {
 			err = maybePaid(err)
+		} else if doubted {
+			err = fmt.Errorf("%v, but %w", err, errLostHistory)
 		}
 		return Payment{}, err
 	}
@@ -46,7 +48,7 @@ func (d saleDebt) checkUnpaid(a account, c Cluster) error {
 			left -= min(left, s.decode().Outputs[0].Value)
 		}
 	}
-	if a.date(c.Info()); a.wasStaleSince(sale.Made) || sale.Doubtful {
+	if a.history(c.Info()).mayLackSince(sale.Made) || sale.Doubtful {
 		return errLostHistory
 	}
 	if d.amount > left {

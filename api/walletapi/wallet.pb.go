@@ -1773,7 +1773,8 @@ type RefundRequest struct {
 	Sale   string  `protobuf:"bytes,4,opt,name=sale,proto3" json:"sale,omitempty"`
 	Amount *uint64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// Or else the body of a coin in the book of refunds.
-	Coin          []byte `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
+	Coin          []byte                 `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
+	KeyMade       *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,6 +1847,13 @@ func (x *RefundRequest) GetAmount() uint64 {
 func (x *RefundRequest) GetCoin() []byte {
 	if x != nil {
 		return x.Coin
+	}
+	return nil
+}
+
+func (x *RefundRequest) GetKeyMade() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeyMade
 	}
 	return nil
 }
@@ -4662,14 +4670,15 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\x12\x1e\n" +
 	"\n" +
 	"delivering\x18\x02 \x01(\bR\n" +
-	"delivering\"\x97\x01\n" +
+	"delivering\"\xce\x01\n" +
 	"\rRefundRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x12\n" +
 	"\x04sale\x18\x04 \x01(\tR\x04sale\x12\x1b\n" +
 	"\x06amount\x18\x05 \x01(\x04H\x00R\x06amount\x88\x01\x01\x12\x12\n" +
-	"\x04coin\x18\x06 \x01(\fR\x04coinB\t\n" +
+	"\x04coin\x18\x06 \x01(\fR\x04coin\x125\n" +
+	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
 	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xd0\x01\n" +
@@ -4999,101 +5008,102 @@ var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
 	73, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 20: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 22: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
-	8,  // 23: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
-	5,  // 24: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 25: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	73, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 28: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
-	9,  // 29: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
-	5,  // 30: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
-	4,  // 31: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
-	10, // 32: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	73, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 34: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
-	5,  // 35: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
-	45, // 37: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	73, // 38: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
-	53, // 39: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	73, // 40: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
-	56, // 41: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
-	50, // 42: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 43: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	5,  // 44: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 45: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	73, // 46: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 47: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 48: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	73, // 49: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
-	5,  // 50: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 51: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	11, // 52: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 53: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 54: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 55: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 56: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 57: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 58: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 59: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 60: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 61: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 62: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 63: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	59, // 64: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 65: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 66: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 67: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 68: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 69: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 70: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 71: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 72: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 73: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 74: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 75: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 76: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 77: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 78: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 79: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 80: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 81: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 82: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 83: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 84: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 85: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 86: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 87: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 88: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 89: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 90: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 91: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 92: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	60, // 93: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 94: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 95: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 96: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 97: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 98: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 99: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 100: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 101: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 102: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 103: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 104: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 105: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 106: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 107: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 108: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 109: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	81, // [81:110] is the sub-list for method output_type
-	52, // [52:81] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	73, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,  // 21: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
+	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
+	5,  // 25: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 26: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 27: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	73, // 28: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	9,  // 29: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
+	9,  // 30: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
+	5,  // 31: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
+	4,  // 32: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
+	10, // 33: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
+	73, // 34: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,  // 35: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
+	5,  // 36: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 37: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	45, // 38: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
+	73, // 39: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53, // 40: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	73, // 41: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56, // 42: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50, // 43: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50, // 44: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	5,  // 45: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 46: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 47: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,  // 48: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 49: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	73, // 50: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,  // 51: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 52: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	11, // 53: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 54: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 55: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 56: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 57: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 58: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	23, // 59: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	25, // 60: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 61: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 62: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 63: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 64: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	59, // 65: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61, // 66: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63, // 67: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65, // 68: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67, // 69: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69, // 70: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35, // 71: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 72: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 73: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 74: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 75: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 76: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71, // 77: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51, // 78: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 79: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 80: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 81: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	12, // 82: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 83: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 84: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 85: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 86: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 87: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	24, // 88: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	26, // 89: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 90: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 91: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 92: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 93: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	60, // 94: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62, // 95: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64, // 96: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66, // 97: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68, // 98: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70, // 99: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36, // 100: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 101: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 102: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 103: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 104: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 105: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72, // 106: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52, // 107: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 108: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 109: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 110: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	82, // [82:111] is the sub-list for method output_type
+	53, // [53:82] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }

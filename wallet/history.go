@@ -1,0 +1,92 @@
+package wallet
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel.example/kestrel/client"
+)
+
+const (
+	// callerClockError is how far a caller's clock may be from the cluster's.
+	callerClockError = 30 * time.Second
+	// clusterClockError is that between the cluster's own clocks, and in our measure of them.
+	clusterClockError = 5 * time.Second
+)
+
+// A history answers "may the account have forgotten this?". That a row is absent shows
+// that nothing was paid or taken only if the answer is no, so every such path asks here.
+type history struct {
+	stale bool
+	// lostUntil is the last time at which the account was stale, in Unix seconds, or 0 if it never was.
+	lostUntil int64
+	info      client.Info
+}
+
+// history must be called within a change, since it may record the cluster's time.
+func (a account) history(info client.Info) history {
+	a.date(info)
+	o, _ := a.owner()
+	return history{a.mayPay() != nil, o.StaleAt, info}
+}
+
+// mayLackAnything is the question for what has no date.
+func (a account) mayLackAnything() bool {
+	o, _ := a.owner()
+	return o.StaleAt != 0 || a.mayPay() != nil
+}
+
+func (h history) mayLack(unix int64, margin time.Duration) bool {
+	return h.stale || h.lostUntil != 0 && unix <= time.Unix(h.lostUntil, 0).Add(margin).Unix()
+}
+
+// mayLackSince is the question for what followed a time that the wallet's own caller gave: that of a key, a list or a sale.
+func (h history) mayLackSince(unix int64) bool { return h.mayLack(unix, callerClockError) }
+
+// mayLackDated is the question for what can be dated up to an admission window ahead: another's
+// request, or the expiry of a payment, about which a receipt or a token cannot lie.
+func (h history) mayLackDated(unix int64) bool {
+	return h.mayLack(unix, h.info.AdmissionWindow+clusterClockError)
+}
+
+// checkKeyIsNew is for a key that has no row.
+func (h history) checkKeyIsNew(key callerKey, made time.Time) error {
+	switch {
+	case key.Name == "":
+	case made.After(clusterTime(h.info).Add(callerClockError)):
+		return passing(errors.New("the key is dated in the future: set the caller's clock"))
+	case h.mayLackSince(made.Unix()):
+		return mark(fmt.Errorf("the key %q is not dated after the wallet lost some of its history, so %w: if the key is newer, say when it was made; if not, ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
+	}
+	return nil
+}
+
+// noteStaleAt moves StaleAt on, if the wallet is stale.
+func (a account) noteStaleAt(now time.Time) {
+	o, _ := a.owner()
+	if a.mayPay() != nil && o.StaleAt < now.Unix() {
+		o.StaleAt = now.Unix()
+		a.setOwner(o)
+	}
+}
+
+// date moves StaleAt on to the cluster's time, if the wallet is stale, or was accepted before it had heard that time.
+func (a account) date(info client.Info) {
+	o, _ := a.owner()
+	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
+		a.other(DefaultOwner).date(info)
+	}
+	if stale := a.mayPay() != nil; stale || o.Undated {
+		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
+		a.setOwner(o)
+	}
+}
+
+// dateIfDoubted returns its error. A refusal saves nothing, and would leave a wallet that has yet to hear the cluster's time to refuse for ever.
+func (w *Wallet) dateIfDoubted(c Cluster, err error) error {
+	if errors.Is(err, errLostHistory) {
+		w.update(func(a account) error { a.date(c.Info()); return nil })
+	}
+	return err
+}
