@@ -279,7 +279,6 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 	p, err := w.PaymentFor(in.Key)
 	if p.Repeated = true; err == nil && p.Pending() {
 		p, err = w.Cancel(ctx, h.cluster, p.SavedAs)
-		err = passing(err) // it may have ended meanwhile, which a repeat finds
 	}
 	return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
 }

@@ -2287,8 +2287,9 @@ func (x *CancelRequest) GetId() string {
 }
 
 type CancelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's payment as it now stands. But one that is STATE_UNSIGNED is the payment that takes it back, for the device to sign.
+	Payment       *Payment `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
