@@ -174,6 +174,8 @@ type entry struct {
 	Key      string `json:"key,omitempty"`
 	Note     string `json:"note,omitempty"`
 	Payer    string `json:"payer,omitempty"`
+	// Digest is that of its receipt's ref. It is zero in a row of an earlier release.
+	Digest money.Digest `json:"digest,omitzero"`
 }
 
 // gain makes a coin spendable, unless the account has held it before. It is the only way in, but for the change of a transfer.

@@ -145,19 +145,19 @@ func (a account) reconcile() {
 }
 
 // linesOf returns the lines of a confirmed payment. What it pays to the owner's own address changes nothing, unless it is minted.
-func linesOf(s saved, p money.Payment, own money.Owner, at int64) (lines []line) {
+func (a account) linesOf(s saved, p money.Payment, own money.Owner, at int64) (lines []line) {
 	add := func(l line) {
 		if l.time, l.ref = at, s.Ref; l.in+l.out > 0 {
 			lines = append(lines, l)
 		}
 	}
-	switch kind, taken, spendsReserved := (Payment{Payment: p}).SpendsReservation(); {
+	switch kind, _, spendsReserved := (Payment{Payment: p}).SpendsReservation(); {
 	case p.Kind == money.Mint:
-		add(line{kind: LineMinted, in: mintedFor(p, own)})
+		add(line{kind: LineMinted, in: a.unreceived(p, own)})
 	case p.Kind == money.Redeem:
 		add(line{kind: LineRedeemed, out: p.Amount})
 	case spendsReserved:
-		add(line{kind: kind, in: taken})
+		add(line{kind: kind, in: a.unreceived(p, own)})
 	case s.Reserves != money.Condition{}:
 		add(line{kind: LineReserved, out: p.Outputs[0].Value})
 	default:
@@ -170,6 +170,14 @@ func linesOf(s saved, p money.Payment, own money.Owner, at int64) (lines []line)
 	return lines
 }
 
+// unreceived returns what a payment gives the owner, less the coins that came by their receipts, which have lines of their own.
+func (a account) unreceived(p money.Payment, own money.Owner) uint64 {
+	return valueOf(slices.DeleteFunc(outputsTo(p, own), func(c money.Coin) bool {
+		var e entry
+		return load(a.tx, a.coinKey(c, p.Expiry), &e) && e.Received != 0
+	}))
+}
+
 func lineOfCoin(c money.Coin, expiry, at int64) line {
 	return line{linePlace: linePlace{time: at}, kind: LineReceived, in: c.Value, ref: money.Ref{Expiry: expiry, Digest: money.Digest(c.Payment)}, output: c.Index}
 }
@@ -179,7 +187,7 @@ func (a account) writeLines(own func() money.Owner) {
 	var lines []line
 	for _, s := range a.payments() {
 		if s.confirmed() {
-			lines = append(lines, linesOf(s, s.decode().Payment, own(), s.Time.UnixNano())...)
+			lines = append(lines, a.linesOf(s, s.decode().Payment, own(), s.Time.UnixNano())...)
 		}
 	}
 	for key, row := range a.tx.Ascend(a.key(coinTable), nil) {

@@ -243,7 +243,7 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 	})
 }
 
-// absentReceipts returns the coins that may have been lost, and do not exist. The wallet lacks their payments' refs, so it cannot ask about those.
+// absentReceipts returns the coins that may have been lost, and do not exist.
 func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) ([]heldCoin, error) {
 	held, err := list(w, func(a account) (held []heldCoin) {
 		for key, row := range a.tx.Ascend(a.key(coinTable), bigEndian(uint64(max(since.Unix(), 1)))) {
@@ -258,6 +258,9 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 		return nil, err
 	}
 	held = slices.DeleteFunc(held, func(h heldCoin) bool { return !spans.has(h.expiry) })
+	if held, err = withoutConfirmed(ctx, c, held); err != nil {
+		return nil, err
+	}
 	unspent, _, err := lookUp(ctx, c, mapAll(held, func(h heldCoin) money.Coin { return h.Coin })...)
 	return slices.DeleteFunc(held, func(h heldCoin) bool {
 		exists := len(unspent) > 0 && unspent[0] == h.Coin
@@ -266,6 +269,25 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 		}
 		return exists
 	}), err
+}
+
+// withoutConfirmed drops the coins whose payments are known to stand. If such a coin is absent, it has been spent.
+func withoutConfirmed(ctx context.Context, c Cluster, held []heldCoin) ([]heldCoin, error) {
+	var doubted, asked []heldCoin
+	for _, h := range held {
+		if h.entry.Digest == (money.Digest{}) {
+			doubted = append(doubted, h)
+		} else {
+			asked = append(asked, h)
+		}
+	}
+	reasons, err := clearOutcomes(ctx, c, mapAll(asked, func(h heldCoin) money.Ref { return money.Ref{Expiry: h.expiry, Digest: h.entry.Digest} }))
+	for i, reason := range reasons {
+		if reason.Answer() != api.Answer_ANSWER_CONFIRMED {
+			doubted = append(doubted, asked[i])
+		}
+	}
+	return doubted, err
 }
 
 // lostPayments returns those that the cluster calls lost, and the inputs of all others that may have settled.
