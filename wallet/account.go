@@ -43,6 +43,7 @@ const (
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
 	keyTable     = 'k' // a caller's key → keyUse, or only the ref of the payment that was made under it
 	batchTable   = 'j' // a list's key, a zero byte, number → the ref of that batch's latest payment
+	listsTable   = 'y' // → lists
 	saleTable    = 'u' // a request's address, digest → the ref of one of its refunds
 
 	tokenTable      = 't' // payment id, index → takenToken

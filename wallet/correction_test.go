@@ -23,6 +23,7 @@ func TestACorrectedCopyOfAnUnfinishedListPaysNoLineAgain(t *testing.T) {
 	wantError(t, pay(5, 7), "1 of these lines")
 	check(pay(5, 6))
 	wantBalance(t, l, w, 89)
-	check(pay(5, 7)) // which may be next month's
+	wantError(t, pay(5, 7), "give this list a key")
+	must(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 5}, {To: stranger, Amount: 7}}, wallet.WithKey("next month")))
 	wantBalance(t, l, w, 77)
 }

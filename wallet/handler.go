@@ -71,13 +71,11 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 			return out, nil
 		}
 		detail := new(walletapi.Failure)
-		switch out := any(out).(type) {
-		case interface{ GetPayment() *walletapi.Payment }:
+		if out, pays := any(out).(interface{ GetPayment() *walletapi.Payment }); pays {
 			detail.Payment = out.GetPayment()
-		case *walletapi.PayListResponse:
-			if commands, _ := ctx.Value(commandsKey{}).(bool); commands { // too long for gRPC's trailers
-				detail.Results = out.GetResults()
-			}
+		}
+		if out, lists := any(out).(*walletapi.PayListResponse); lists && ctx.Value(commandsKey{}) != nil { // too long for gRPC's trailers
+			detail.Results = out.GetResults()
 		}
 		if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
 			detail.Payment.State = walletapi.State_STATE_UNSIGNED
@@ -253,12 +251,12 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	if err != nil {
 		return nil, err
 	}
-	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias))
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs))
 	if in.DryRun {
 		options = append(options, DryRun())
 	}
 	results, err := w.PayList(ctx, h.cluster, payees, options...)
-	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage)}, err
+	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage), Payment: paymentMessage(firstUnsigned(results))}, err
 }
 
 func (handler) getListProgress(_ context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {

@@ -141,13 +141,24 @@ func resultMessage(r PayeeResult) *walletapi.PayeeResult {
 	m := &walletapi.PayeeResult{State: stateOf(r.Reason), Repeated: r.Repeated, Reason: int32(r.Reason)}
 	if r.Receipt != (Receipt{}) {
 		m.Receipt = r.Receipt.String()
+	} else if r.Unsigned != nil {
+		m.State = walletapi.State_STATE_UNSIGNED
 	}
 	return m
 }
 
+func firstUnsigned(results []PayeeResult) Payment {
+	for _, r := range results {
+		if r.Unsigned != nil {
+			return *r.Unsigned
+		}
+	}
+	return Payment{}
+}
+
 func resultFrom(m *walletapi.PayeeResult) PayeeResult {
 	receipt, _ := ParseReceipt(m.Receipt)
-	return PayeeResult{api.Reason(m.Reason), receipt, m.Repeated}
+	return PayeeResult{Reason: api.Reason(m.Reason), Receipt: receipt, Repeated: m.Repeated}
 }
 
 func lineMessage(l Line) *walletapi.Line {

@@ -37,7 +37,7 @@ type payOptions struct {
 	reference, payer string
 	oneSiteUpTo      uint64
 	dryRun           bool
-	alias            string
+	alias, knownAs   string
 
 	payees    []Payee // of a batch
 	deliverTo string
@@ -146,8 +146,9 @@ type keyUse struct {
 	Ref   money.Ref `json:"ref,omitzero"` // for an order, that of its first copy
 	// Order is the unsigned order, if it was prepared under the key.
 	Order *orderFile `json:"order,omitempty"`
-	// Began is when a list was begun, in Unix seconds.
-	Began int64 `json:"began,omitempty"`
+	// Began is when a list was begun, in Unix seconds. Number counts the account's lists from 1, and is 0 in a row of an earlier release.
+	Began  int64  `json:"began,omitempty"`
+	Number uint64 `json:"number,omitempty"`
 	// AliasOf is the key of the list that has this one as its alias.
 	AliasOf string `json:"alias_of,omitempty"`
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -42,6 +41,8 @@ type PayeeResult struct {
 	Receipt Receipt // if that is confirmed
 	// Repeated says that an earlier call made the payment.
 	Repeated bool
+	// Unsigned is the line's payment, if that waits for the owner's device. Through a [Remote], only the error names it.
+	Unsigned *Payment
 }
 
 // DryRun makes [Wallet.PayList] check everything and say what is paid already, but save and pay nothing.
@@ -49,6 +50,9 @@ func DryRun() PayOption { return func(o *payOptions) { o.dryRun = true } }
 
 // WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat, and no list can have it as its key afterwards.
 func WithAlias(key string) PayOption { return func(o *payOptions) { o.alias = key } }
+
+// AlsoKnownAs is [WithAlias] for a name that many lists may have, such as that of their file. It refuses nothing now, but only a later list that has that name as its alias.
+func AlsoKnownAs(name string) PayOption { return func(o *payOptions) { o.knownAs = name } }
 
 // sortedPayees returns the places of some payees in an order that does not depend on their own.
 func sortedPayees(payees []Payee) (order []int, digest string) {
@@ -71,48 +75,12 @@ func ListDigest(payees []Payee) string {
 }
 
 // ContentsKey returns a key for a list whose payer has given it none. Such a key does not say that the payer means a
-// new list. So [Wallet.PayList] refuses it if a list that is unfinished has paid any of the same lines.
+// new list. So [Wallet.PayList] refuses it if any list has paid any of the same lines.
 func ContentsKey(payees []Payee) string { return contentsKeyPrefix + ListDigest(payees) }
 
 const contentsKeyPrefix = "list "
 
-// checkNoCorrection refuses a new list that looks like a corrected copy of one that failed part of the way.
-func (a account) checkNoCorrection(batches []*batch) error {
-	lines, earlier := map[Payee]bool{}, map[string][]money.Ref{}
-	for _, b := range batches {
-		for _, payee := range b.payees {
-			lines[payee] = true
-		}
-	}
-	for row, text := range a.tx.Ascend(a.key(batchTable), nil) {
-		var ref money.Ref
-		decodeRow(text, &ref)
-		earlier[listOfBatch(row)] = append(earlier[listOfBatch(row)], ref)
-	}
-	for _, key := range slices.Sorted(maps.Keys(earlier)) {
-		var confirmed uint64
-		shared := 0
-		for _, ref := range earlier[key] {
-			s, found := a.payment(ref)
-			if !found || !s.mayHavePaid() {
-				continue
-			}
-			references := append(slices.Clip(s.References), "")
-			for i, output := range s.decode().Outputs[:max(len(s.References), 1)] {
-				if lines[Payee{output.Owner, output.Value, references[i]}] {
-					shared++
-				}
-				if s.confirmed() {
-					confirmed += output.Value
-				}
-			}
-		}
-		if use, _ := a.keyRow(key); shared > 0 && confirmed != use.Terms.Amount {
-			return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: finish that as it was, and then pay only what is still owed. To pay them again, give this list a key", ErrConflict, shared, key)
-		}
-	}
-	return nil
-}
+func (k callerKey) namesContents() bool { return k.Name == contentsKeyPrefix+k.Terms.List }
 
 // Check returns why no wallet of an issuer's money would pay a payee. The issuer may be left zero.
 func (p Payee) Check(issuer money.Owner) error {
@@ -203,14 +171,18 @@ func (b *batch) latest(a account) (s saved, asked terms, found bool) {
 }
 
 func (b *batch) checkUnpaid(a account, c Cluster) error {
-	if _, _, found := b.latest(a); !found && a.tx.Get(b.row(a)) != nil {
+	switch s, _, found := b.latest(a); {
+	case !found && a.tx.Get(b.row(a)) != nil:
 		return errLostBySalvage
-	}
-	if a.history(c.Info()).mayLackSince(b.began) {
+	case a.history(c.Info()).mayLackSince(b.began):
 		return errLostHistory
+	case s.lost():
+		return errListLost
 	}
 	return nil
 }
+
+var errListLost = errors.New("lines of this list were lost in a restore of the cluster, so it pays no more: pay whatever is still owed as a new list, under a new key")
 
 func (b *batch) note(a account, ref money.Ref) []byte {
 	save(a.tx, b.row(a), ref)
@@ -230,7 +202,10 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // money is there, before it pays any. The same key with other lines gives [ErrConflict], but their order does not count.
 //
 // It returns a result for each payee, and no error only if all are confirmed. After any error it is safe to call again, and then
-// pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid].
+// pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid],
+// until a restore of the cluster has lost some of its lines, or a later list has paid some that it had left. Then it pays no more.
+//
+// A new list gives [ErrConflict] if one that is unfinished has paid any of the same lines.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error) {
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
@@ -239,30 +214,33 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	order, digest := sortedPayees(payees)
 	o := gatherOptions(options)
 	key, err := keyFor(terms{Amount: total, List: digest}, options)
-	if err := cmp.Or(err, checkOptional("a list's alias", o.alias)); err != nil || key.Name == "" {
+	if err := cmp.Or(err, checkOptional("a list's alias", o.alias), checkOptional("a list's other name", o.knownAs)); err != nil || key.Name == "" {
 		return nil, cmp.Or(err, invalid(errors.New("a list needs a key")))
 	}
 	if err := w.checkNetwork(c); err != nil {
 		return nil, maybePaid(err)
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
-	var knownNew bool
-	var open []*batch
-	err = w.update(func(a account) (err error) {
-		if open, knownNew, err = a.beginList(c, key, o, batches, results); err == nil && o.dryRun {
-			return errDryRun // which saves nothing
+	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: checkNotSuccessor(payees, c.Info())}
+	err = w.update(func(a account) error {
+		if err := run.begin(a, c); err != nil || !o.dryRun {
+			return err
 		}
-		return err
+		return errDryRun // which saves nothing
 	})
 	if err == errDryRun {
-		return results, nil
-	} else if err != nil && (!knownNew || errors.Is(err, errStopped)) {
+		return results, w.dateIfDoubted(c, run.ended)
+	} else if err != nil && (!run.knownNew || errors.Is(err, errStopped)) {
 		return results, w.dateIfDoubted(c, maybePaid(err))
 	} else if err != nil {
 		return nil, err
 	}
+	return results, cmp.Or(w.payBatches(ctx, c, run.open, results), run.ended)
+}
+
+func (w *Wallet) payBatches(ctx context.Context, c Cluster, batches []*batch, results []PayeeResult) error {
 	var failed atomic.Bool
-	err = forEach(maxParallel, open, func(b *batch) error {
+	err := forEach(maxParallel, batches, func(b *batch) error {
 		if failed.Load() {
 			return nil
 		}
@@ -270,80 +248,134 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		if p.Inputs != nil {
 			b.record(results, p)
 		}
-		if err == nil && forgotten(p.Result) {
+		switch {
+		case errors.Is(err, ErrUnsigned):
+			for _, place := range b.places {
+				results[place].Unsigned = &p
+			}
+		case err == nil && forgotten(p.Result):
 			return errLostHistory
-		} else if err == nil && !p.Result.Confirmed() {
+		case err == nil && !p.Result.Confirmed():
 			err = fmt.Errorf("a payment of %d lines was %s", len(b.places), p.Result)
 		}
-		failed.CompareAndSwap(false, err != nil)
+		failed.CompareAndSwap(false, err != nil && !w.hasDevice()) // one that lacks coins must not hide the unsigned one that holds them
 		return err
 	})
-	if err != nil && !errors.Is(err, errLostHistory) {
-		err = fmt.Errorf("some lines may be unpaid, so pay the same list again (%w): %v", ErrPending, err)
+	if err == nil || errors.Is(err, errLostHistory) {
+		return err
 	}
-	return results, err
+	unfinished := fmt.Errorf("some lines may be unpaid, so pay the same list again (%w): %v", ErrPending, err)
+	if errors.Is(err, ErrUnsigned) {
+		return mark(unfinished, ErrUnsigned)
+	}
+	return unfinished
 }
 
 var errDryRun = errors.New("a dry run")
 
-// beginList binds a list's keys, fills in the results of earlier calls, and returns the batches that are not confirmed.
-func (a account) beginList(c Cluster, key callerKey, o payOptions, batches []*batch, results []PayeeResult) (open []*batch, knownNew bool, _ error) {
-	alias := callerKey{normalName(o.alias), key.Terms}
-	use, used, err := a.keyUse(key)
-	if err == nil && use.AliasOf != "" {
-		err = fmt.Errorf("%w: this list has been begun under the key %q: repeat the key that you gave to finish it, or give a new one to pay all its lines again", ErrConflict, use.AliasOf)
+// A listRun is one call of [Wallet.PayList].
+type listRun struct {
+	key       callerKey
+	options   payOptions
+	batches   []*batch
+	results   []PayeeResult
+	unpayable error // why no new list may have these payees
+
+	knownNew bool
+	open     []*batch // those to pay or to finish
+	ended    error    // why others stay unpaid
+}
+
+// begin binds the list's keys, fills in the results of earlier calls, and finds what is left to do.
+func (r *listRun) begin(a account, c Cluster) error {
+	use, used, err := r.checkKey(a, c)
+	if r.knownNew, r.open, r.ended = err == nil && !used, nil, nil; err != nil {
+		return err
+	} else if !used && r.unpayable != nil {
+		return r.unpayable
 	}
-	if err == nil && !used {
-		_, _, err = a.keyUse(alias)
-		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(key, o.keyMade))
-		if err == nil && key.Name == contentsKeyPrefix+key.Terms.List {
-			err = a.checkNoCorrection(batches)
-		}
-		knownNew, use.Began = err == nil, clusterTime(c.Info()).Unix()
-	}
-	if err != nil {
-		return nil, false, err
-	}
+	var unpaid []*batch
 	var owed uint64
-	for _, b := range batches {
+	for _, b := range r.batches {
 		s, t, found := b.latest(a)
 		if b.began = use.Began; found {
 			p := s.decode()
 			p.Repeated = true
-			b.record(results, p)
+			b.record(r.results, p)
 		}
 		if !found || !s.mayHavePaid() {
-			owed += t.Amount
-		}
-		if !found || !s.confirmed() {
-			open = append(open, b)
+			unpaid, owed = append(unpaid, b), owed+t.Amount
+		} else if !s.confirmed() {
+			r.open = append(r.open, b)
 		}
 	}
-	if b := a.balance(); (!used || o.dryRun) && b.Spendable+b.Change < owed {
-		return nil, knownNew, b.shortOf(owed)
+	if used {
+		if r.ended = r.checkMayGoOn(a, c, use, unpaid); r.ended != nil {
+			return nil
+		}
 	}
-	bind := func(name, aliasOf string) {
+	if b := a.balance(); (!used || r.options.dryRun) && b.Spendable+b.Change < owed {
+		return b.shortOf(owed)
+	}
+	if r.open = append(r.open, unpaid...); !used {
+		use.Number = a.addList(r.key.Name)
+		save(a.tx, a.key(keyTable, []byte(r.key.Name)), use)
+	}
+	for _, name := range []string{normalName(r.options.alias), normalName(r.options.knownAs)} {
 		if row := a.key(keyTable, []byte(name)); name != "" && a.tx.Get(row) == nil {
-			save(a.tx, row, keyUse{Terms: key.Terms, Began: use.Began, AliasOf: aliasOf})
+			save(a.tx, row, keyUse{Terms: use.Terms, Began: use.Began, AliasOf: r.key.Name})
 		}
 	}
-	bind(key.Name, "")
-	bind(alias.Name, key.Name)
-	return open, knownNew, nil
+	return nil
+}
+
+// checkKey returns the row that the list's key has, or is to have.
+func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) {
+	use, used, err := a.keyUse(r.key)
+	switch {
+	case err != nil:
+	case use.AliasOf != "":
+		err = errBegunUnder(use.AliasOf)
+	case used && r.key.namesContents():
+		err = a.checkKeyNotForgotten(r.key)
+	case !used:
+		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
+		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
+		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), a.checkListIsNew(r.key, r.batches))
+	}
+	return use, used, err
+}
+
+// checkMayGoOn returns why a list that has begun must leave its unpaid batches so. It also records that the list
+// is finished, if the payer is now told all that the wallet will ever know, and owes nothing that the wallet knows of.
+func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch) (refusal error) {
+	if len(unpaid) > 0 {
+		if err := a.mayPay(); err != nil {
+			return maybePaid(err)
+		}
+		refusal = a.checkNotTakenOver(use, unpaid)
+		for _, b := range unpaid {
+			refusal = cmp.Or(refusal, b.checkUnpaid(a, c))
+		}
+		if refusal == errListLost && len(unpaid) < len(r.batches) { // a plain refusal would say that no line is paid
+			return fmt.Errorf("%w: %w", ErrConflict, refusal)
+		} else if refusal == errListLost || refusal == nil {
+			return refusal
+		}
+	}
+	if !slices.ContainsFunc(a.paymentsOfList(r.key.Name), saved.pending) {
+		a.setListOpen(r.key.Name, false)
+	}
+	return refusal
 }
 
 // ListProgress returns how many lines of the list with a key are confirmed.
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
-	counts, err := list(w, func(a account) (counts []int) {
-		for _, ref := range decodeAll[money.Ref](a.tx.Ascend(a.key(batchTable, []byte(normalName(key)), []byte{0}), nil)) {
-			if s, _ := a.payment(ref); s.confirmed() {
-				counts = append(counts, len(s.References))
-			}
+	payments, err := list(w, func(a account) []saved { return a.paymentsOfList(normalName(key)) })
+	for _, s := range payments {
+		if s.confirmed() {
+			paid += len(s.References)
 		}
-		return counts
-	})
-	for _, count := range counts {
-		paid += count
 	}
 	return paid, err
 }

@@ -342,6 +342,9 @@ func (a account) undo(m madePayment, unspent, gone map[money.Coin]bool, own mone
 	s.Reason, s.Undone = api.Reason_REASON_LOST_IN_RESTORE, true
 	a.setPayment(s)
 	a.tx.Set(a.orderKey(s.Ref.Digest), nil)
+	if list := listOfBatch(s.For); list != "" {
+		a.setListOpen(list, true)
+	}
 	for _, coin := range a.unclaimed(s, m.payment.Inputs) {
 		switch _, requested := a.request(coin.Owner); {
 		case coin.Value == 0 && unspent[coin]:

@@ -1911,7 +1911,9 @@ type PayListRequest struct {
 	// Check everything and say what is paid already, but save and pay nothing.
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// A second key, which is refused if it belongs to anything else.
-	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	// A name that many lists may have, such as that of their file. No other list can have it as its alias afterwards.
+	KnownAs       string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,10 +1990,19 @@ func (x *PayListRequest) GetAlias() string {
 	return ""
 }
 
+func (x *PayListRequest) GetKnownAs() string {
+	if x != nil {
+		return x.KnownAs
+	}
+	return ""
+}
+
 type PayListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each payee. All are confirmed, but in a dry run.
-	Results       []*PayeeResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// One for each payee. All are confirmed, but in a dry run, or while there is a payment to sign.
+	Results []*PayeeResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// For an owner whose key is in a device: the next payment to sign, which is STATE_UNSIGNED. Call Sign, and then repeat this call.
+	Payment       *Payment `protobuf:"bytes,2,opt,name=payment,proto3" json:"payment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2029,6 +2040,13 @@ func (*PayListResponse) Descriptor() ([]byte, []int) {
 func (x *PayListResponse) GetResults() []*PayeeResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *PayListResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
 	}
 	return nil
 }
@@ -4682,16 +4700,18 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xd0\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xeb\x01\n" +
 	"\x0ePayListRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\bkey_made\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\akeyMade\x120\n" +
 	"\x06payees\x18\x04 \x03(\v2\x18.kestrel.wallet.v1.PayeeR\x06payees\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05alias\x18\x06 \x01(\tR\x05alias\"K\n" +
+	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x19\n" +
+	"\bknown_as\x18\a \x01(\tR\aknownAs\"\x81\x01\n" +
 	"\x0fPayListResponse\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\"@\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\x124\n" +
+	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"@\n" +
 	"\x16GetListProgressRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"7\n" +
@@ -5014,97 +5034,98 @@ var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	73, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
 	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
-	5,  // 25: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 26: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 27: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	73, // 28: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 29: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
-	9,  // 30: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
-	5,  // 31: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
-	4,  // 32: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
-	10, // 33: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	73, // 34: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 35: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
-	5,  // 36: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 37: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
-	45, // 38: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	73, // 39: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
-	53, // 40: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	73, // 41: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
-	56, // 42: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
-	50, // 43: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 44: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	5,  // 45: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 46: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	73, // 47: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 48: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 49: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	73, // 50: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
-	5,  // 51: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 52: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	11, // 53: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 54: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 55: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 56: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 57: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 58: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 59: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 60: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 61: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 62: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 63: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 64: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	59, // 65: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 66: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 67: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 68: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 69: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 70: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 71: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 72: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 73: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 74: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 75: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 76: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 77: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 78: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 79: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 80: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 81: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 82: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 83: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 84: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 85: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 86: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 87: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 88: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 89: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 90: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 91: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 92: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 93: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	60, // 94: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 95: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 96: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 97: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 98: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 99: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 100: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 101: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 102: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 103: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 104: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 105: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 106: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 107: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 108: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 109: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 110: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	82, // [82:111] is the sub-list for method output_type
-	53, // [53:82] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	5,  // 25: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 26: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 27: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	73, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	9,  // 30: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
+	9,  // 31: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
+	5,  // 32: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
+	4,  // 33: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
+	10, // 34: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
+	73, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,  // 36: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
+	5,  // 37: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	45, // 39: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
+	73, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53, // 41: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	73, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56, // 43: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50, // 44: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50, // 45: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	5,  // 46: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,  // 49: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	73, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,  // 52: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 53: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	11, // 54: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 55: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 56: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 57: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 58: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 59: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	23, // 60: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	25, // 61: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 62: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 63: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 64: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 65: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	59, // 66: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61, // 67: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63, // 68: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65, // 69: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67, // 70: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69, // 71: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35, // 72: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 73: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 74: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 75: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 76: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 77: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71, // 78: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51, // 79: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 80: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 81: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 82: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	12, // 83: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 84: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 85: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 86: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 87: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 88: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	24, // 89: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	26, // 90: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 91: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 92: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 93: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 94: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	60, // 95: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62, // 96: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64, // 97: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66, // 98: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68, // 99: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70, // 100: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36, // 101: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 102: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 103: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 104: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 105: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 106: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72, // 107: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52, // 108: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 109: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 110: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 111: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	83, // [83:112] is the sub-list for method output_type
+	54, // [54:83] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -76,8 +77,8 @@ func payListCommand() *cobra.Command {
 	cmd.Long = cmd.Short + ".\n\n" + listHelp + `
 
 After any failure, run it again: it pays only the lines that are unpaid. Without a
-key, a list is known by its contents, and its file's name cannot be used for another.
-So give a key to pay the same list again, such as next month.`
+key, a list is known by its contents, and is refused if another has had its file's name
+or paid any of its lines. So give a key to pay the same lines again, such as next month.`
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
@@ -93,10 +94,10 @@ So give a key to pay the same list again, such as next month.`
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, key := paying.begin(), *paying.key
 		if contents := wallet.ContentsKey(list.Payees); cmd.Flags().Changed(keyFlag) {
-			options = append(options, wallet.WithAlias(contents)) // or a repeat that forgets the key would pay it all again
+			options = append(options, wallet.WithAlias(contents), wallet.AlsoKnownAs(aliasOfFile(args[0]))) // or a repeat that forgets the key would pay it all again
 		} else {
 			key = contents
-			options = append(options, wallet.WithKey(key), wallet.WithAlias(fmt.Sprintf("file %.28s %s", strings.ToValidUTF8(filepath.Base(args[0]), "?"), shortHash(filepath.Base(args[0])))))
+			options = append(options, wallet.WithKey(key), wallet.WithAlias(aliasOfFile(args[0])))
 		}
 		if *dryRun {
 			options = append(options, wallet.DryRun())
@@ -106,7 +107,10 @@ So give a key to pay the same list again, such as next month.`
 		if stop(); results == nil || err != nil && !errors.Is(err, wallet.ErrPending) && !slices.ContainsFunc(results, func(r wallet.PayeeResult) bool { return r.Reason != 0 }) {
 			return err
 		}
-		unseen := reportList(p.out, list, results, *outPath, *dryRun)
+		if errors.Is(err, wallet.ErrUnsigned) {
+			err = fmt.Errorf("%w\nFirst run: kestrel wallet sign ID SIGNATURE%s", err, p.flags)
+		}
+		unseen := reportList(p.out, list, results, *outPath, *dryRun, errors.Is(err, wallet.ErrMaybePaid))
 		if err == nil && unseen != nil && !*dryRun {
 			return exitError{fmt.Errorf("every line is paid, but run it again for the receipts: %w", unseen), exitPaidUnseen}
 		}
@@ -116,6 +120,18 @@ So give a key to pay the same list again, such as next month.`
 	timeout.DefValue = listTimeout.String()
 	timeout.Value.Set(timeout.DefValue)
 	return paying.withExitCodes(always)
+}
+
+// aliasOfFile names a list by its file. Stores keep these names, so their form must not change.
+func aliasOfFile(path string) string {
+	name := filepath.Base(path)
+	printable := strings.Map(func(r rune) rune {
+		if strconv.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, strings.ToValidUTF8(name, "?"))
+	return fmt.Sprintf("file %.28s %s", printable, shortHash(name))
 }
 
 func showListProgress(ctx context.Context, cmd *cobra.Command, w wallet.Handle, key string, lines int) (stop func()) {
@@ -147,7 +163,8 @@ func checkOutcomesFile(path string) error {
 	return err
 }
 
-func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, path string, dryRun bool) error {
+// reportList writes the file of outcomes. If the wallet may have forgotten some, an earlier run's file may have receipts that it lacks, and is kept.
+func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, path string, dryRun, mayHaveForgotten bool) error {
 	b, paid, earlier := book{columns: outcomeColumns}, 0, 0
 	for i, r := range results {
 		p, outcome, receipt := list.Payees[i], "unpaid", ""
@@ -156,7 +173,7 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 			if outcome, receipt, paid = "paid", r.Receipt.String(), paid+1; r.Repeated {
 				earlier++
 			}
-		case r.Reason != 0 && !result.Final():
+		case r.Reason != 0 && !result.Final(), mayHaveForgotten:
 			outcome = "not yet known"
 		}
 		b.rows = append(b.rows, []any{list.Lines[i], p.To, p.Amount, keptAsText(p.Reference), outcome, receipt})
@@ -168,6 +185,9 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 	}
 	if earlier == len(results) {
 		summary["repeated"], text = true, text+" This is a repeat, and nothing more was paid. To pay it again, give a new --"+keyFlag+"."
+	}
+	if _, err := os.Lstat(path); err == nil && mayHaveForgotten {
+		return out.print(summary, "%s\n%d are known to be paid. %s may show more, and is left as it was.", text, paid, path)
 	}
 	summary["out"] = path
 	err := replaceFile(path, b.writeCSV)

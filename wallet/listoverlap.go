@@ -1,0 +1,160 @@
+package wallet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrel.example/kestrel/money"
+)
+
+// A list's key keeps that list from paying a line twice. This file keeps two lists from doing so. A new key is the payer's word that
+// a list is new, but only once the earlier one is finished: until then the second may well be a second try at the first. So
+//
+//   - a new list is refused if an unfinished one has paid any of its lines;
+//   - an unfinished list pays no more once a later one has paid any of the lines that it has left;
+//   - a new list with no key is refused if any list has paid any of its lines.
+
+// lists is the row of listsTable.
+type lists struct {
+	Begun uint64 `json:"begun"`
+	// Open has the key of every list that is unfinished, and perhaps of some that have finished since.
+	Open []string `json:"open"`
+}
+
+func (a account) lists() (l lists) {
+	if !load(a.tx, a.key(listsTable), &l) { // as in a store of an earlier release
+		l.Open = a.listKeys()
+	}
+	return l
+}
+
+func (a account) setListOpen(key string, open bool) {
+	if l := a.lists(); slices.Contains(l.Open, key) != open {
+		if l.Open = slices.DeleteFunc(l.Open, func(k string) bool { return k == key }); open {
+			l.Open = append(l.Open, key)
+		}
+		save(a.tx, a.key(listsTable), l)
+	}
+}
+
+// addList returns the number of a new list.
+func (a account) addList(key string) uint64 {
+	l := lists{a.lists().Begun + 1, append(a.unfinishedLists(), key)}
+	save(a.tx, a.key(listsTable), l)
+	return l.Begun
+}
+
+// listKeys returns the key of every list that has a payment.
+func (a account) listKeys() (keys []string) {
+	for row := range a.tx.Ascend(a.key(batchTable), nil) {
+		keys = append(keys, listOfBatch(row))
+	}
+	return slices.Compact(keys)
+}
+
+func (a account) unfinishedLists() []string {
+	return slices.DeleteFunc(a.lists().Open, func(key string) bool {
+		var confirmed uint64
+		for _, s := range a.paymentsOfList(key) {
+			if s.confirmed() {
+				confirmed += (&batch{payees: payeesOf(s)}).terms().Amount
+			}
+		}
+		use, _ := a.keyRow(key)
+		return confirmed >= use.Terms.Amount
+	})
+}
+
+// paymentsOfList returns the latest payment of each batch that has one.
+func (a account) paymentsOfList(key string) (payments []saved) {
+	for _, ref := range decodeAll[money.Ref](a.tx.Ascend(a.key(batchTable, []byte(key), []byte{0}), nil)) {
+		if s, found := a.payment(ref); found {
+			payments = append(payments, s)
+		}
+	}
+	return payments
+}
+
+func payeesOf(s saved) (payees []Payee) {
+	for i, output := range s.decode().Outputs[:max(len(s.References), 1)] {
+		payees = append(payees, Payee{output.Owner, output.Value, s.reference(i)})
+	}
+	return payees
+}
+
+// firstToShare returns the first of some lists that has paid any lines of some batches, or may have, and how many.
+func (a account) firstToShare(keys []string, batches []*batch) (key string, shared int) {
+	if len(keys) == 0 {
+		return "", 0
+	}
+	lines := map[Payee]bool{}
+	for _, b := range batches {
+		for _, payee := range b.payees {
+			lines[payee] = true
+		}
+	}
+	for _, key := range keys {
+		for _, s := range a.paymentsOfList(key) {
+			if s.mayHavePaid() {
+				shared += len(slices.DeleteFunc(payeesOf(s), func(p Payee) bool { return !lines[p] }))
+			}
+		}
+		if shared > 0 {
+			return key, shared
+		}
+	}
+	return "", 0
+}
+
+// checkListIsNew is for a list whose key has no row.
+func (a account) checkListIsNew(key callerKey, batches []*batch) error {
+	if other, shared := a.firstToShare(a.unfinishedLists(), batches); other != "" {
+		return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: run that again as it was, and then pay only what is still owed. To pay them a second time now, give them other references", ErrConflict, shared, other)
+	}
+	if !key.namesContents() {
+		return nil
+	}
+	if other, shared := a.firstToShare(a.listKeys(), batches); other != "" {
+		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: take them out, or give this list a key to pay them again", ErrConflict, shared, other)
+	}
+	return nil
+}
+
+// checkKeyNotForgotten is for the repeat of a list with no key, whose old receipts must not pass for those of a second run.
+func (a account) checkKeyNotForgotten(key callerKey) error {
+	for _, other := range a.unfinishedLists() {
+		if use, _ := a.keyRow(other); other != key.Name && use.Terms == key.Terms {
+			return errBegunUnder(other)
+		}
+	}
+	return nil
+}
+
+func errBegunUnder(key string) error {
+	return fmt.Errorf("%w: this list has been begun under the key %q: repeat the key that you gave to finish it, or give a new one to pay all its lines again", ErrConflict, key)
+}
+
+// checkNotTakenOver is for the batches that a list has left unpaid.
+func (a account) checkNotTakenOver(own keyUse, unpaid []*batch) error {
+	later := slices.DeleteFunc(a.listKeys(), func(key string) bool {
+		use, _ := a.keyRow(key)
+		return cmp.Or(cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)) <= 0
+	})
+	if other, shared := a.firstToShare(later, unpaid); other != "" {
+		return fmt.Errorf("%w: the later list %q has paid %d of the lines that this one had left, so this one pays no more: pay whatever is still owed as a new list, under a new key", ErrConflict, other, shared)
+	}
+	return nil
+}
+
+// recoverLists makes the row of the lists agree with their keys' rows.
+func (a account) recoverLists() {
+	l := lists{Open: a.listKeys()}
+	for _, key := range l.Open {
+		use, _ := a.keyRow(key)
+		l.Begun = max(l.Begun, use.Number)
+	}
+	if len(l.Open) > 0 {
+		save(a.tx, a.key(listsTable), l)
+	}
+}
