@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"math"
 	"time"
 
 	"kestrel.example/kestrel/api/walletapi"
@@ -40,18 +41,32 @@ func (w remoteWallet) Prove(ctx context.Context, _ Cluster, receipt string, show
 	return ParseFullReceipt(out.Proof)
 }
 
+func lastingFrom(seconds *uint32) PayOption {
+	if seconds == nil {
+		return func(*payOptions) {}
+	}
+	return Lasting(time.Duration(*seconds) * time.Second)
+}
+
+func (o payOptions) lastingSeconds() *uint32 {
+	if o.lasting == nil {
+		return nil
+	}
+	return new(uint32(min(max(math.Ceil(o.lasting.Seconds()), 0), math.MaxUint32)))
+}
+
 func (h handler) reserve(ctx context.Context, w *Wallet, in *walletapi.ReserveRequest) (*walletapi.ReserveResponse, error) {
 	merchant, err := ParseAddress(in.To)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	p, err := w.Reserve(ctx, h.cluster, merchant, in.Amount, timeFrom(in.Until), h.keyed(in.Key, in.KeyMade, WithReference(in.Reference))...)
+	p, err := w.Reserve(ctx, h.cluster, merchant, in.Amount, timeFrom(in.Until), h.keyed(in.Key, in.KeyMade, WithReference(in.Reference), lastingFrom(in.ForSeconds))...)
 	return &walletapi.ReserveResponse{Payment: paymentMessage(p)}, err
 }
 
 func (w remoteWallet) Reserve(ctx context.Context, _ Cluster, merchant money.Owner, amount uint64, until time.Time, options ...PayOption) (Payment, error) {
 	key, o, err := keyIn(options)
-	in := &walletapi.ReserveRequest{Owner: w.name, Key: key, KeyMade: stampOf(o.keyMade), To: merchant.String(), Amount: amount, Reference: o.reference, Until: stampOf(until)}
+	in := &walletapi.ReserveRequest{Owner: w.name, Key: key, KeyMade: stampOf(o.keyMade), To: merchant.String(), Amount: amount, Reference: o.reference, Until: stampOf(until), ForSeconds: o.lastingSeconds()}
 	return payThrough[walletapi.ReserveResponse](ctx, w, "Reserve", key != "", err, in)
 }
 
@@ -60,16 +75,16 @@ func (h handler) takeToken(ctx context.Context, w *Wallet, in *walletapi.TakeTok
 	if err != nil {
 		return nil, invalid(err)
 	}
-	repeated, err := w.TakeToken(ctx, h.cluster, t, timeFrom(in.NeededUntil), h.keyed(in.Key, nil)...)
+	repeated, err := w.TakeToken(ctx, h.cluster, t, timeFrom(in.NeededUntil), h.keyed(in.Key, nil, lastingFrom(in.NeededForSeconds))...)
 	return &walletapi.TakeTokenResponse{Amount: t.Amount(), Until: stampOf(t.Until()), Repeated: repeated}, err
 }
 
 func (w remoteWallet) TakeToken(ctx context.Context, _ Cluster, t Token, neededUntil time.Time, options ...PayOption) (bool, error) {
-	key, _, err := keyIn(options)
+	key, o, err := keyIn(options)
 	if err != nil {
 		return false, err
 	}
-	out, _, err := ask[walletapi.TakeTokenResponse](ctx, w.remote, "TakeToken", &walletapi.TakeTokenRequest{Owner: w.name, Key: key, Token: t.String(), NeededUntil: stampOf(neededUntil)})
+	out, _, err := ask[walletapi.TakeTokenResponse](ctx, w.remote, "TakeToken", &walletapi.TakeTokenRequest{Owner: w.name, Key: key, Token: t.String(), NeededUntil: stampOf(neededUntil), NeededForSeconds: o.lastingSeconds()})
 	return out.GetRepeated(), err
 }
 

@@ -175,12 +175,14 @@ func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) 
 	})}, err
 }
 
-func (handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
-	expires := time.Now().Add(DefaultRequestLife)
+func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
+	info := h.cluster.Info()
+	now := clusterTime(info).Add(-info.ClockLead)
+	expires := now.Add(DefaultRequestLife)
 	if in.Expires != nil {
 		expires = in.Expires.AsTime()
 	}
-	r, err := w.NewRequest(in.Reference, in.Amount, expires, WithReceiptURL(in.ReceiptUrl))
+	r, err := w.newRequest(in.Reference, in.Amount, now, expires, WithReceiptURL(in.ReceiptUrl))
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 

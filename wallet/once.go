@@ -36,6 +36,7 @@ type payOptions struct {
 	keyMade          time.Time
 	reference, payer string
 	oneSiteUpTo      uint64
+	lasting          *time.Duration
 	dryRun           bool
 	alias, knownAs   string
 

@@ -3970,10 +3970,12 @@ type ReserveRequest struct {
 	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyMade *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
 	// The merchant's address.
-	To            string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reference     string                 `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	To        string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Amount    uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The deadline, or else how long from now it is, by the cluster's clock. If both are given, the length counts.
 	Until         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	ForSeconds    *uint32                `protobuf:"varint,8,opt,name=for_seconds,json=forSeconds,proto3,oneof" json:"for_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4057,6 +4059,13 @@ func (x *ReserveRequest) GetUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ReserveRequest) GetForSeconds() uint32 {
+	if x != nil && x.ForSeconds != nil {
+		return *x.ForSeconds
+	}
+	return 0
+}
+
 type ReserveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -4106,10 +4115,12 @@ type TakeTokenRequest struct {
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Token string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// By when the merchant will have captured, which must be given. A reservation that ends sooner is refused.
-	NeededUntil   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By when the merchant will have captured. A reservation that ends sooner is refused, and so is a time that has passed.
+	NeededUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
+	// Or else how long from now that is, which is right even if the caller's clock is wrong. One must be given. If both are, this counts.
+	NeededForSeconds *uint32 `protobuf:"varint,5,opt,name=needed_for_seconds,json=neededForSeconds,proto3,oneof" json:"needed_for_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TakeTokenRequest) Reset() {
@@ -4168,6 +4179,13 @@ func (x *TakeTokenRequest) GetNeededUntil() *timestamppb.Timestamp {
 		return x.NeededUntil
 	}
 	return nil
+}
+
+func (x *TakeTokenRequest) GetNeededForSeconds() uint32 {
+	if x != nil && x.NeededForSeconds != nil {
+		return *x.NeededForSeconds
+	}
+	return 0
 }
 
 type TakeTokenResponse struct {
@@ -4831,7 +4849,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x19\n" +
 	"\bshow_all\x18\x03 \x01(\bR\ashowAll\"%\n" +
 	"\rProveResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\tR\x05proof\"\xe7\x01\n" +
+	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x9d\x02\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
@@ -4839,14 +4857,19 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\tR\treference\x120\n" +
-	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"G\n" +
+	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12$\n" +
+	"\vfor_seconds\x18\b \x01(\rH\x00R\n" +
+	"forSeconds\x88\x01\x01B\x0e\n" +
+	"\f_for_seconds\"G\n" +
 	"\x0fReserveResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x8f\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xd9\x01\n" +
 	"\x10TakeTokenRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12=\n" +
-	"\fneeded_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vneededUntil\"y\n" +
+	"\fneeded_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vneededUntil\x121\n" +
+	"\x12needed_for_seconds\x18\x05 \x01(\rH\x00R\x10neededForSeconds\x88\x01\x01B\x15\n" +
+	"\x13_needed_for_seconds\"y\n" +
 	"\x11TakeTokenResponse\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
@@ -5136,6 +5159,8 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[23].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[61].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[63].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -195,7 +195,12 @@ func refundCommand() *cobra.Command {
 		}
 		i := slices.IndexFunc(refunds, func(r wallet.Refund) bool { return nameOf(r.Coin) == pastedID(args[0]) })
 		if i < 0 {
-			return fmt.Errorf("this wallet owes no refund for %q: copy the coin from kestrel wallet refunds", args[0])
+			unknown := fmt.Errorf("this wallet owes no refund for %q: copy the coin from kestrel wallet refunds", args[0])
+			// The wallet answers alike for every coin that it does not know, and says whether it may have forgotten it.
+			if _, err := p.wallet.PayRefund(ctx, p.cluster, money.Coin{Output: money.Output{Owner: to, Value: 1}}, to); errors.Is(err, wallet.ErrMaybePaid) {
+				return errors.Join(unknown, err)
+			}
+			return unknown
 		}
 		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to, options...))
 	})

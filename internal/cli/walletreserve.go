@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,14 +22,17 @@ const reservationHelp = `
   kestrel wallet reclaim TOKEN --captured 6250       # the payer, or receive the receipt`
 
 // A deadlineFlag is an instant, or a length of time from now.
-type deadlineFlag struct{ dateFlag }
+type deadlineFlag struct {
+	dateFlag
+	options []wallet.PayOption // which give a length to the wallet, to count by the cluster's clock
+}
 
 func (*deadlineFlag) Type() string { return "time" }
 
 func (d *deadlineFlag) Set(text string) error {
-	if from := new(daysFlag); from.Set(text) == nil {
-		d.dateFlag = dateFlag{Time: time.Now().Add(from.Duration)}
-	} else if d.dateFlag.Set(text) != nil {
+	if from := new(daysFlag); from.Set(text) == nil && from.Duration >= 0 {
+		d.dateFlag, d.options = dateFlag{Time: time.Now().Add(from.Duration)}, []wallet.PayOption{wallet.Lasting(from.Duration)}
+	} else if d.options = nil; d.dateFlag.Set(text) != nil {
 		return errors.New("write a length of time as 90m or 5d, a last day in UTC as 2027-01-31, or an instant as 2027-01-31T09:00:00+01:00")
 	}
 	return nil
@@ -52,7 +58,7 @@ func reserveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return p.report(p.wallet.Reserve(ctx, p.cluster, merchant, amount, until.end(), options...))
+		return p.report(p.wallet.Reserve(ctx, p.cluster, merchant, amount, until.end(), append(options, until.options...)...))
 	})
 	return paying.withExitCodes(never)
 }
@@ -85,7 +91,7 @@ func takeTokenCommand() *cobra.Command {
 	cmd.Flags().Var(&until, "until", "by when you will have captured; a reservation that ends sooner is refused")
 	cmd.MarkFlagsOneRequired("until")
 	return withToken(cmd, func(ctx context.Context, p payer, t wallet.Token, _ []string) error {
-		if _, err := p.wallet.TakeToken(ctx, p.cluster, t, until.end()); err != nil {
+		if _, err := p.wallet.TakeToken(ctx, p.cluster, t, until.end(), until.options...); err != nil {
 			return err
 		}
 		return p.out.print(map[string]any{"reserved": money.JSONAmountOf(t.Amount()), "until": t.Until()},
@@ -129,7 +135,11 @@ func reclaimCommand() *cobra.Command {
 		if r.Repeated {
 			text = "%d had come back already."
 		}
-		return p.out.print(map[string]any{"reclaimed": money.JSONAmountOf(r.Amount), "repeated": r.Repeated}, text, r.Amount)
+		signal.Ignore(syscall.SIGPIPE)
+		if unseen := p.out.print(map[string]any{"reclaimed": money.JSONAmountOf(r.Amount), "repeated": r.Repeated}, text, r.Amount); unseen != nil {
+			return exitError{fmt.Errorf("%d has come back, but that could not be shown: %w", r.Amount, unseen), exitPaidUnseen}
+		}
+		return nil
 	})
 }
 
