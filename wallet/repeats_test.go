@@ -97,7 +97,7 @@ func TestAForgottenKeyPaysNoRequestThatIsMadeAgain(t *testing.T) {
 	wantErrorIs(t, errorOf(w.PayRequest(ctx, l, bill, wages, made)), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(w.RefundSale(ctx, l, "a forgotten sale", 0, stranger, wallet.WithKey("refund"), made)), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(w.PayRefund(ctx, l, l.give(stranger, 1, 5)[0].Coin, stranger)), wallet.ErrMaybePaid)
-	wantSpendable(t, w, 100)
+	wantBalance(t, l, w, 100)
 }
 
 func TestALostOrderStaysRejected(t *testing.T) {

@@ -70,6 +70,12 @@ func (d *runningDemo) payAList() {
 	bonus := strings.Replace(pay, "list.csv", "bonus.csv", 1)
 	d.expect(bonus+" --idempotency-key bonus", "paid", 2.0)
 	d.refuse(bonus, `under the key "bonus"`)
+	d.write("bonus.csv", strings.NewReplacer(";5;", ";1;", ";6;", ";2;").Replace(list))
+	d.refuse(bonus, "nothing more was paid")
+	d.write("new\u00a0name.csv", strings.Replace(list, ";5;", ";9;", 1))
+	if err := execute(d.t.Context(), "", new(strings.Builder), "wallet", "pay-list", d.path("new\u00a0name.csv"), "--wallet", d.path("alice.wallet")); !strings.Contains(fmt.Sprint(err), "1 of these lines have been paid") {
+		d.t.Errorf("a list that is edited and renamed gives %v", err)
+	}
 	var statement strings.Builder
 	outcomes, err := os.ReadFile(d.path("list.csv.paid.csv"))
 	err = errors.Join(err, execute(d.t.Context(), "", &statement, "wallet", "statement", "--csv", "--from", "2000-01-01", "--wallet", d.path("alice.wallet")))

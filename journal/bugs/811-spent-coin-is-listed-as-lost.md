@@ -1,0 +1,23 @@
+# 811. A recheck lists a good sale as lost
+
+Mended. 2027-01-09. Listed as K18. An outside test of restores found it.
+
+## How it showed
+
+An old copy of a wallet listed a sale whose coin another copy had spent.
+
+## Cause
+
+It took the coin's absence for the payment's loss.
+
+## Fix
+
+The wallet keeps each receipt's digest, and asks about its payment.
+
+## Tests
+
+`TestRecheckTakesNoSpentCoinForALostOne`.
+
+## Cost
+
+76 bytes for each coin received. Coins that an earlier release took are judged as before, which matters only if a restore loses the minutes of the upgrade.
