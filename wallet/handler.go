@@ -56,13 +56,11 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 			return nil, refused.error
 		}
 		detail := new(walletapi.Failure)
-		switch out := any(out).(type) {
-		case interface{ GetPayment() *walletapi.Payment }:
+		if out, pays := any(out).(interface{ GetPayment() *walletapi.Payment }); pays {
 			detail.Payment = out.GetPayment()
-		case *walletapi.PayListResponse:
-			if commands, _ := ctx.Value(commandsKey{}).(bool); commands { // too long for gRPC's trailers
-				detail.Results = out.GetResults()
-			}
+		}
+		if out, lists := any(out).(*walletapi.PayListResponse); lists && ctx.Value(commandsKey{}) != nil { // too long for gRPC's trailers
+			detail.Results = out.GetResults()
 		}
 		if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
 			detail.Payment.State = walletapi.State_STATE_UNSIGNED
@@ -165,12 +163,14 @@ func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) 
 	})}, err
 }
 
-func (handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
-	expires := time.Now().Add(DefaultRequestLife)
+func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
+	info := h.cluster.Info()
+	now := clusterTime(info).Add(-info.ClockLead)
+	expires := now.Add(DefaultRequestLife)
 	if in.Expires != nil {
 		expires = in.Expires.AsTime()
 	}
-	r, err := w.NewRequest(in.Reference, in.Amount, expires, WithReceiptURL(in.ReceiptUrl))
+	r, err := w.newRequest(in.Reference, in.Amount, now, expires, WithReceiptURL(in.ReceiptUrl))
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
@@ -227,9 +227,9 @@ func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequ
 	case err != nil:
 		return nil, invalid(err)
 	case in.Sale != "" && len(in.Coin) == 0 && (in.Amount == nil || *in.Amount > 0):
-		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, nil)...)
+		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, in.KeyMade)...)
 	case in.Sale == "" && notCoin == nil && in.Amount == nil:
-		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, nil)...)
+		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, in.KeyMade)...)
 	default:
 		return nil, invalid(errors.New("give a sale and perhaps an amount above 0, or else the body of a coin"))
 	}
@@ -241,12 +241,12 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	if err != nil {
 		return nil, err
 	}
-	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias))
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs))
 	if in.DryRun {
 		options = append(options, DryRun())
 	}
 	results, err := w.PayList(ctx, h.cluster, payees, options...)
-	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage)}, err
+	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage), Payment: paymentMessage(firstUnsigned(results))}, err
 }
 
 func (handler) getListProgress(_ context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
@@ -267,7 +267,6 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 	p, err := w.PaymentFor(in.Key)
 	if p.Repeated = true; err == nil && p.Pending() {
 		p, err = w.Cancel(ctx, h.cluster, p.SavedAs)
-		err = passing(err) // it may have ended meanwhile, which a repeat finds
 	}
 	return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
 }

@@ -1773,7 +1773,8 @@ type RefundRequest struct {
 	Sale   string  `protobuf:"bytes,4,opt,name=sale,proto3" json:"sale,omitempty"`
 	Amount *uint64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// Or else the body of a coin in the book of refunds.
-	Coin          []byte `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
+	Coin          []byte                 `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
+	KeyMade       *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1851,13 @@ func (x *RefundRequest) GetCoin() []byte {
 	return nil
 }
 
+func (x *RefundRequest) GetKeyMade() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeyMade
+	}
+	return nil
+}
+
 type RefundResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -1903,7 +1911,9 @@ type PayListRequest struct {
 	// Check everything and say what is paid already, but save and pay nothing.
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// A second key, which is refused if it belongs to anything else.
-	Alias         string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
+	// A name that many lists may have, such as that of their file. No other list can have it as its alias afterwards.
+	KnownAs       string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,10 +1990,19 @@ func (x *PayListRequest) GetAlias() string {
 	return ""
 }
 
+func (x *PayListRequest) GetKnownAs() string {
+	if x != nil {
+		return x.KnownAs
+	}
+	return ""
+}
+
 type PayListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each payee. All are confirmed, but in a dry run.
-	Results       []*PayeeResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// One for each payee. All are confirmed, but in a dry run, or while there is a payment to sign.
+	Results []*PayeeResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// For an owner whose key is in a device: the next payment to sign, which is STATE_UNSIGNED. Call Sign, and then repeat this call.
+	Payment       *Payment `protobuf:"bytes,2,opt,name=payment,proto3" json:"payment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2040,13 @@ func (*PayListResponse) Descriptor() ([]byte, []int) {
 func (x *PayListResponse) GetResults() []*PayeeResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *PayListResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
 	}
 	return nil
 }
@@ -2279,8 +2305,9 @@ func (x *CancelRequest) GetId() string {
 }
 
 type CancelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's payment as it now stands. But one that is STATE_UNSIGNED is the payment that takes it back, for the device to sign.
+	Payment       *Payment `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3943,10 +3970,12 @@ type ReserveRequest struct {
 	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyMade *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
 	// The merchant's address.
-	To            string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reference     string                 `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	To        string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Amount    uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The deadline, or else how long from now it is, by the cluster's clock. If both are given, the length counts.
 	Until         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	ForSeconds    *uint32                `protobuf:"varint,8,opt,name=for_seconds,json=forSeconds,proto3,oneof" json:"for_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4030,6 +4059,13 @@ func (x *ReserveRequest) GetUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ReserveRequest) GetForSeconds() uint32 {
+	if x != nil && x.ForSeconds != nil {
+		return *x.ForSeconds
+	}
+	return 0
+}
+
 type ReserveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -4079,10 +4115,12 @@ type TakeTokenRequest struct {
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Token string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// By when the merchant will have captured, which must be given. A reservation that ends sooner is refused.
-	NeededUntil   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By when the merchant will have captured. A reservation that ends sooner is refused, and so is a time that has passed.
+	NeededUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
+	// Or else how long from now that is, which is right even if the caller's clock is wrong. One must be given. If both are, this counts.
+	NeededForSeconds *uint32 `protobuf:"varint,5,opt,name=needed_for_seconds,json=neededForSeconds,proto3,oneof" json:"needed_for_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TakeTokenRequest) Reset() {
@@ -4141,6 +4179,13 @@ func (x *TakeTokenRequest) GetNeededUntil() *timestamppb.Timestamp {
 		return x.NeededUntil
 	}
 	return nil
+}
+
+func (x *TakeTokenRequest) GetNeededForSeconds() uint32 {
+	if x != nil && x.NeededForSeconds != nil {
+		return *x.NeededForSeconds
+	}
+	return 0
 }
 
 type TakeTokenResponse struct {
@@ -4662,26 +4707,29 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\x12\x1e\n" +
 	"\n" +
 	"delivering\x18\x02 \x01(\bR\n" +
-	"delivering\"\x97\x01\n" +
+	"delivering\"\xce\x01\n" +
 	"\rRefundRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x12\n" +
 	"\x04sale\x18\x04 \x01(\tR\x04sale\x12\x1b\n" +
 	"\x06amount\x18\x05 \x01(\x04H\x00R\x06amount\x88\x01\x01\x12\x12\n" +
-	"\x04coin\x18\x06 \x01(\fR\x04coinB\t\n" +
+	"\x04coin\x18\x06 \x01(\fR\x04coin\x125\n" +
+	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xd0\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xeb\x01\n" +
 	"\x0ePayListRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\bkey_made\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\akeyMade\x120\n" +
 	"\x06payees\x18\x04 \x03(\v2\x18.kestrel.wallet.v1.PayeeR\x06payees\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05alias\x18\x06 \x01(\tR\x05alias\"K\n" +
+	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x19\n" +
+	"\bknown_as\x18\a \x01(\tR\aknownAs\"\x81\x01\n" +
 	"\x0fPayListResponse\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\"@\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\x124\n" +
+	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"@\n" +
 	"\x16GetListProgressRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"7\n" +
@@ -4801,7 +4849,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x19\n" +
 	"\bshow_all\x18\x03 \x01(\bR\ashowAll\"%\n" +
 	"\rProveResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\tR\x05proof\"\xe7\x01\n" +
+	"\x05proof\x18\x01 \x01(\tR\x05proof\"\x9d\x02\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
@@ -4809,14 +4857,19 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x1c\n" +
 	"\treference\x18\x06 \x01(\tR\treference\x120\n" +
-	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"G\n" +
+	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12$\n" +
+	"\vfor_seconds\x18\b \x01(\rH\x00R\n" +
+	"forSeconds\x88\x01\x01B\x0e\n" +
+	"\f_for_seconds\"G\n" +
 	"\x0fReserveResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x8f\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xd9\x01\n" +
 	"\x10TakeTokenRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12=\n" +
-	"\fneeded_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vneededUntil\"y\n" +
+	"\fneeded_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vneededUntil\x121\n" +
+	"\x12needed_for_seconds\x18\x05 \x01(\rH\x00R\x10neededForSeconds\x88\x01\x01B\x15\n" +
+	"\x13_needed_for_seconds\"y\n" +
 	"\x11TakeTokenResponse\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
@@ -4999,101 +5052,103 @@ var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
 	73, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 20: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 22: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
-	8,  // 23: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
-	5,  // 24: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 25: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	73, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 28: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
-	9,  // 29: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
-	5,  // 30: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
-	4,  // 31: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
-	10, // 32: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	73, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 34: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
-	5,  // 35: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
-	45, // 37: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	73, // 38: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
-	53, // 39: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	73, // 40: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
-	56, // 41: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
-	50, // 42: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 43: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	5,  // 44: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 45: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	73, // 46: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 47: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 48: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	73, // 49: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
-	5,  // 50: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 51: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	11, // 52: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 53: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 54: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 55: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 56: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 57: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 58: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 59: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 60: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 61: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 62: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 63: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	59, // 64: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 65: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 66: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 67: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 68: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 69: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 70: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 71: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 72: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 73: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 74: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 75: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 76: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 77: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 78: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 79: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 80: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 81: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 82: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 83: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 84: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 85: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 86: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 87: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 88: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 89: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 90: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 91: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 92: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	60, // 93: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 94: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 95: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 96: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 97: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 98: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 99: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 100: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 101: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 102: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 103: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 104: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 105: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 106: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 107: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 108: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 109: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	81, // [81:110] is the sub-list for method output_type
-	52, // [52:81] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	73, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,  // 21: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
+	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
+	5,  // 25: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 26: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 27: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	73, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	9,  // 30: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
+	9,  // 31: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
+	5,  // 32: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
+	4,  // 33: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
+	10, // 34: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
+	73, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,  // 36: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
+	5,  // 37: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	45, // 39: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
+	73, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53, // 41: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	73, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56, // 43: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50, // 44: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50, // 45: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	5,  // 46: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,  // 49: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	73, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,  // 52: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 53: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	11, // 54: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 55: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 56: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 57: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 58: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 59: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	23, // 60: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	25, // 61: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 62: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 63: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 64: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 65: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	59, // 66: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61, // 67: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63, // 68: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65, // 69: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67, // 70: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69, // 71: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35, // 72: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 73: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 74: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 75: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 76: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 77: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71, // 78: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51, // 79: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 80: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 81: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 82: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	12, // 83: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 84: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 85: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 86: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 87: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 88: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	24, // 89: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	26, // 90: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 91: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 92: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 93: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 94: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	60, // 95: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62, // 96: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64, // 97: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66, // 98: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68, // 99: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70, // 100: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36, // 101: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 102: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 103: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 104: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 105: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 106: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72, // 107: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52, // 108: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 109: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 110: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 111: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	83, // [83:112] is the sub-list for method output_type
+	54, // [54:83] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -5104,6 +5159,8 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[23].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[61].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[63].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
