@@ -25,6 +25,7 @@ func (*AuditBegin) Kind() Kind           { return KindAuditBegin }
 func (m *AuditBegin) Code(c *wire.Codec) { wire.Numbers(c, &m.Nonce, &m.Reading) }
 
 // AuditBegun replies to [AuditBegin]. Number is zero while the audit is queued.
+// One without a nonce shows only that the leader is alive: its queue is stuck, so the wait is no progress.
 type AuditBegun struct {
 	Nonce, Number uint64
 	Shards        []uint16 // that own ranges at this audit's cut

@@ -291,3 +291,26 @@ func TestAShardThatGetsNoOrdersMovesACoordinatorOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// A new leader cannot tell whether the move that it inherits is switching, so audits wait for that move's source.
+func TestAnAuditBehindAMoveWhoseSourceIsLostIsToldToTryAgain(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.loseMajority(protocol.Shard, right)
+	r.beginDrain()
+	r.World.Run(2 * time.Second)
+	r.killTheLeaderThatNumbersAudits()
+	r.World.Run(2 * time.Minute)
+	var failures int
+	r.expectNoElection(bothCoordinators, func() {
+		r.atEachSiteFor(12*time.Second, 12*time.Second, func(v *dispatch.Dispatcher) {
+			v.Audit(func(_ audit.Result, err error) {
+				if err != nil {
+					failures++
+				}
+			})
+		})
+	})
+	if failures != protocol.Sites {
+		t.Errorf("after 12 s, %d of the five audits have been told to try again", failures)
+	}
+}
