@@ -162,6 +162,7 @@ type mapRole struct {
 func newMapRole(replica replicaRole, client *admin.Client) mapRole {
 	r := mapRole{replica, &admin.Keeper{Client: client}}
 	r.keeper.Replica, r.keeper.MakeWay = r, func() { r.loop.do(r.Replica().Blame) }
+	r.keeper.Votes = func() bool { return ask(r.loop, r.ReplicaReport).Votes() }
 	r.keeper.RoundTrip = func() time.Duration { return ask(r.loop, r.Replica().RoundTrip) }
 	return r
 }

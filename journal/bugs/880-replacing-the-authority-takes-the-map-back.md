@@ -21,6 +21,8 @@ From that version the true one seems to remove a shard, and a signer then wants 
 
 So a cluster that 1bac1a95 left stuck is mended by restarting the map's replicas with this release, and running `refound-map`. With the old replicas the command refuses, and says so.
 
+Our first fix went only by the replica's standing. The new host of a move has none until the map has put it in service, so with two sites lost that version lacked its third signature. `TestTheMapSurvivesTheLossOfTwoSitesInTheSwapOfItsOwnReplica` showed that, and a replica that votes now counts as caught up.
+
 We did not have `authority replace` sign the copy in `--map`: that may be any node's, and so old, and the flag is optional. Nor do signers take the ranges in place of a shard's own word, which would weaken C3.
 
 **What is left.** A cluster whose map 1bac1a95 has already founded again from the old version has no replica that knows better. Its revocations and coin key must be set again by hand, and no command removes its dead shard.

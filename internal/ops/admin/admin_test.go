@@ -37,10 +37,10 @@ func must[T any](value T, err error) T {
 // serve starts an admin port whose report has every section, and returns its address.
 func serve(t *testing.T, ready bool) string {
 	report := health.Report{
-		Node: self, Ready: ready, Disk: &health.Disk{}, Replica: &health.Replica{State: "leading"}, Coordinator: &health.Coordinator{BadStamps: []health.BadStamp{{Validator: self, Checker: self}}}, Shard: &health.Shard{Coins: 7},
+		Node: self, Ready: ready, Disk: &health.Disk{}, Replica: &health.Replica{State: "leading"}, Coordinator: &health.Coordinator{BadStamps: []health.BadStamp{{Validator: self, Checker: self}}, LacksKeys: []protocol.Node{self}}, Shard: &health.Shard{Coins: 7},
 		Validator: &health.Validator{LastAudit: &health.Audit{}, Providers: map[string]health.Provider{"bank": {Shed: 3}}},
-		Unreached: []protocol.Node{self},
-		Backups:   []health.Backup{{Name: "default"}},
+		Unreached: []protocol.Node{self}, GroupsInService: []string{"shard-0"},
+		Backups: []health.Backup{{Name: "default"}},
 	}
 	report.Validator.Waits.Add(90*time.Millisecond, 2)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))

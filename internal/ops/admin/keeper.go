@@ -45,6 +45,8 @@ type Keeper struct {
 
 	// MakeWay, if set, has the replica hand over the lead, unless that has not been helping.
 	MakeWay func()
+	// Votes, if set, reports whether the replica has caught up and votes. A move's new host does so before it has any standing.
+	Votes func() bool
 	// RoundTrip, if set, returns the round trip to the replica's quickest majority.
 	RoundTrip func() time.Duration
 
@@ -101,8 +103,9 @@ func (k *Keeper) Run(ctx context.Context) {
 // current returns the replica's version, or nil while it is still replaying its log. A node that has no copy, as after
 // a change of authority, takes any version that is signed. So to sign one that is only being passed would take the map back.
 func (k *Keeper) current() *clustermap.Map {
+	votes := k.Votes != nil && k.Votes() // first, so that the version is no older
 	m, standing := k.Replica.Map()
-	if standing != clustermap.Alone {
+	if standing != clustermap.Alone || votes && m != nil {
 		k.caughtUpAt.CompareAndSwap(0, m.Version)
 	}
 	if from := k.caughtUpAt.Load(); m == nil || from == 0 || m.Version < from {

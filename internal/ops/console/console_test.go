@@ -65,6 +65,7 @@ func (f *fakeCluster) Gather(context.Context) (reports []health.Report) {
 	f.validator.Confirmed += 100
 	f.validator.Waits.Add(90*time.Millisecond, 100)
 	validator, led := f.validator, map[string]bool{}
+	validator.Checkers = layout.Nodes(protocol.Checker)
 	validator.LastAudit = &health.Audit{Number: 4, At: time.Now(), Balanced: true, Unspent: "18446744073709551617", Minted: "18446744073709551618", Redeemed: "1"}
 	for _, n := range layout.AllNodes() {
 		if f.down[n.Site] {
