@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
 
@@ -121,18 +122,11 @@ func (a account) orders(window time.Duration) []bookedOrder {
 		}
 		if decodeRow(row, &s); s.confirmed() && s.decode().Kind != money.Transfer {
 			p := s.decode()
-			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, window))}
+			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, client.Info{AdmissionWindow: window}))}
 			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
 		}
 	}
 	return all
-}
-
-// settledAt returns the time nearest to when a confirmed order was saved, at which the cluster can have admitted that copy of it.
-// The order may have been pending for days, or have been learnt of long afterwards.
-func settledAt(confirmed money.Payment, saved time.Time, window time.Duration) time.Time {
-	expiry := time.Unix(confirmed.Expiry, 0)
-	return expiry.Add(-min(max(expiry.Sub(saved), 0), window))
 }
 
 func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, error) {
