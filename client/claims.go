@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -44,45 +45,60 @@ var ErrJournalLine = errors.New("the line is damaged")
 // ReadJournal yields the claims in a [Config.Journal] from some time on. Clients may be writing to it.
 func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 	return func(yield func(Claim, error) bool) {
-		waiting := map[string]bool{} // the payments that have no later line of confirmation, and whether each is from that time on
+		// Lines are in order only within a file, so either may come first.
+		unanswered, told := map[money.Ref][]byte{}, map[money.Ref]bool{}
 		for line, err := range journalLines(dir, since) {
-			if line.kind == lineUnanswered {
-				waiting[string(line.value)] = waiting[string(line.value)] || line.recent
-			} else if line.kind == lineConfirmed {
-				delete(waiting, string(line.value))
-			}
-			if (err != nil || line.kind == lineConfirmed && line.recent) && !yield(Claim{Payment: line.value}, err) {
+			if err != nil && !yield(Claim{}, err) {
 				return
+			} else if err != nil || !line.recent {
+				continue
 			}
-		}
-		byRef := map[string]string{}
-		for payment := range waiting {
-			if ref, err := new(money.Payment).Decode([]byte(payment)); err == nil {
-				byRef[string(appendRef(nil, ref))] = payment
+			if line.kind != lineUnanswered {
+				told[line.ref] = true
 			}
-		}
-		if len(byRef) == 0 {
-			return
-		}
-		for line := range journalLines(dir, since) {
-			if payment, found := byRef[string(line.value)]; found && line.kind == lineTold {
-				if delete(byRef, string(line.value)); line.recent && !yield(Claim{Payment: []byte(payment)}, nil) {
+			if line.kind != lineTold {
+				unanswered[line.ref] = line.value
+			}
+			if payment := unanswered[line.ref]; payment != nil && told[line.ref] {
+				delete(unanswered, line.ref)
+				if delete(told, line.ref); !yield(Claim{Payment: payment}, nil) {
 					return
 				}
 			}
 		}
-		for _, payment := range byRef {
-			if waiting[payment] && !yield(Claim{Payment: []byte(payment), Unanswered: true}, nil) {
+		for _, payment := range unanswered {
+			if !yield(Claim{Payment: payment, Unanswered: true}, nil) {
 				return
+			}
+		}
+		for line := range journalLines(dir, since) { // for the payments that had waited since before that time
+			if len(told) == 0 {
+				return
+			} else if line.kind == lineUnanswered && !line.recent && told[line.ref] {
+				if delete(told, line.ref); !yield(Claim{Payment: line.value}, nil) {
+					return
+				}
 			}
 		}
 	}
 }
 
 type journalLine struct {
-	kind   byte
-	value  []byte
-	recent bool // it was written from the time that the reader has named
+	kind  byte
+	value []byte
+	ref   money.Ref // zero if the bytes are no payment
+	// recent says that it is from the time that the reader has named. Its expiry can show that too, since the writer's clock may have been behind.
+	recent bool
+}
+
+func (l *journalLine) findRef() {
+	const expiryBytes = 8
+	if l.kind != lineTold {
+		l.ref, _ = new(money.Payment).Decode(l.value)
+	} else if len(l.value) == expiryBytes+len(l.ref.Digest) {
+		l.ref.Expiry = int64(binary.BigEndian.Uint64(l.value))
+		copy(l.ref.Digest[:], l.value[expiryBytes:])
+	}
 }
 
 func journalLines(dir string, since time.Time) iter.Seq2[journalLine, error] {
@@ -115,8 +131,10 @@ func readJournalFile(path string, since time.Time, yield func(journalLine, error
 		line := journalLine{kind: text[0]}
 		digits, encoded, _ := bytes.Cut(bytes.TrimSpace(text[1:]), []byte(" "))
 		at, err := strconv.ParseInt(string(digits), 10, 64)
-		if line.recent = err != nil || at >= since.Unix(); err == nil {
+		if line.recent = true; err == nil {
 			line.value, err = base64.StdEncoding.AppendDecode(nil, encoded)
+			line.findRef()
+			line.recent = max(at, line.ref.Expiry) >= since.Unix()
 		}
 		if err != nil || len(line.value) == 0 || line.kind != lineConfirmed && line.kind != lineUnanswered && line.kind != lineTold {
 			if !line.recent {

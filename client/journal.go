@@ -21,11 +21,11 @@ const (
 	JournalKept = 48 * time.Hour
 
 	// journalInterval is the time between tries of a disk that fails, and between looks for payments that wait too long.
-	journalInterval = 100 * time.Millisecond
+	journalInterval = 40 * time.Millisecond
 	// maxUnwrittenBytes is how far the disk may fall behind. Beyond it new payments are refused.
 	maxUnwrittenBytes = 256 << 20
-	// unansweredAfter is how long a payment may wait before it is kept without its answer.
-	unansweredAfter = 2 * time.Second
+	// unansweredAfter is how long a payment may wait before it is kept without its answer. The cluster may confirm it after this program has crashed.
+	unansweredAfter = journalInterval
 )
 
 // The kinds of line in a journal.
@@ -71,7 +71,18 @@ type sending struct {
 	payment  []byte
 	at       time.Time
 	answered bool
+	kept     bool   // without its answer
 	line     uint64 // of its confirmation, once it has one
+}
+
+// confirmation returns the line that says so. It repeats the payment unless a line of about the same age has that.
+func (s *sending) confirmation() (kind byte, value []byte) {
+	if s.kept && time.Since(s.at) < time.Minute {
+		if ref, err := new(money.Payment).Decode(s.payment); err == nil {
+			return lineTold, appendRef(nil, ref)
+		}
+	}
+	return lineConfirmed, s.payment
 }
 
 // noting returns a function that notes each of a payment's results. That returns the line which a confirmation must wait for.
@@ -84,7 +95,7 @@ func (j *journal) noting(payment []byte) func(Result) (line uint64) {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		if s.answered = s.answered || r.Final(); r.Confirmed() && s.line == 0 {
-			j.add(lineConfirmed, payment)
+			j.add(s.confirmation())
 			if s.line = j.want(); !s.at.Before(j.newest.at) {
 				j.newest = *s
 			}
@@ -160,6 +171,7 @@ func (j *journal) add(kind byte, value []byte) {
 func (j *journal) noteUnanswered(before time.Time) {
 	for ; len(j.sent) > 0 && !j.sent[0].at.After(before); j.sent[0], j.sent = nil, j.sent[1:] {
 		if !j.sent[0].answered {
+			j.sent[0].kept = true
 			j.add(lineUnanswered, j.sent[0].payment)
 		}
 	}

@@ -117,10 +117,14 @@ func TestNeitherAnOutageNorAWrongClockRemovesClaims(t *testing.T) {
 				if got, _ := claimedIn(dir, time.Time{}); !got[1] {
 					t.Errorf("the journal has only %v", got)
 				}
-				time.Sleep(ahead)
 				run(expiringNow(4, ahead), settled)
-				if got, _ := claimedIn(dir, time.Time{}); got[1] || !got[4] {
-					t.Errorf("after 60 hours by the cluster's clock, the journal has %v", got)
+				if got, _ := claimedIn(dir, time.Time{}); !got[1] {
+					t.Errorf("the last file before the outage has gone as soon as that ended: %v", got)
+				}
+				time.Sleep(60 * time.Hour)
+				run(expiringNow(5, ahead), settled)
+				if got, _ := claimedIn(dir, time.Time{}); got[1] || !got[5] {
+					t.Errorf("after 60 hours more, the journal has %v", got)
 				}
 			})
 		})
@@ -151,6 +155,24 @@ func TestAPaymentIsClaimedByTheTimeOfItsConfirmation(t *testing.T) {
 		err := j.keepOutcomes(t.Context(), []money.Ref{new(journalled(1)).Ref()}, []Result{{Reason: api.Reason_REASON_SETTLED}})
 		if got, _ := claimedIn(dir, time.Now().Add(-time.Hour)); err != nil || !got[1] {
 			t.Errorf("the last hour has %v, and the error is %v", got, err)
+		}
+	})
+}
+
+// The first client's clock is two hours behind, and it crashes before it has an answer. The second only asks.
+func TestAPaymentIsClaimedThoughItsSenderCrashedWithASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, payment := t.TempDir(), expiringNow(1, -2*time.Hour)
+		crashed, _ := openJournal(dir)
+		defer crashed.close()
+		crashed.noting(payment)
+		time.Sleep(100 * time.Millisecond)
+		j, _ := openJournal(dir)
+		defer j.close()
+		ref, _ := new(money.Payment).Decode(payment)
+		err := j.keepOutcomes(t.Context(), []money.Ref{ref}, []Result{{Reason: api.Reason_REASON_SETTLED}})
+		if got, _ := claimedIn(dir, time.Now().Add(time.Hour)); err != nil || !got[1] {
+			t.Errorf("the cluster's last hour has %v, and the error is %v", got, err)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -75,6 +76,7 @@ func (f *journalFiles) end() {
 
 // removeOld removes the files that are older than [JournalKept], both by this host's clock and by the cluster's.
 // The expiry of a confirmed payment tells the cluster's time. So neither an outage nor a wrong clock removes anything.
+// A later file must be as old too, and have a confirmation, since the payments that an outage interrupts are confirmed only after it.
 func (f *journalFiles) removeOld(confirmed []byte) {
 	if f.swept {
 		return
@@ -85,26 +87,37 @@ func (f *journalFiles) removeOld(confirmed []byte) {
 	}
 	f.swept = true
 	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
+	old, resumed := map[string]fs.FileInfo{}, time.Time{}
 	for _, name := range names {
 		path := filepath.Join(f.dir, name)
-		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > JournalKept && endsBefore(path, time.Unix(now.Expiry, 0).Add(-JournalKept)) {
+		info, err := os.Stat(path)
+		if err != nil || time.Since(info.ModTime()) <= JournalKept {
+			continue
+		}
+		first, err := firstConfirmed(path)
+		if err != nil || time.Unix(now.Expiry, 0).Sub(first) <= JournalKept+journalFileSpan {
+			continue
+		}
+		if old[path] = info; !first.IsZero() && info.ModTime().After(resumed) {
+			resumed = info.ModTime()
+		}
+	}
+	for path, info := range old {
+		if info.Size() == 0 || resumed.Sub(info.ModTime()) > journalFileSpan {
 			os.Remove(path) // it only takes room
 		}
 	}
 }
 
-// endsBefore reports whether a file's confirmations are all from before some time. It goes by the first, since a file can be very large.
-func endsBefore(path string, limit time.Time) bool {
-	before := true
+// firstConfirmed returns the expiry of a file's first confirmed payment, if it has any.
+func firstConfirmed(path string) (expiry time.Time, unread error) {
 	readJournalFile(path, time.Time{}, func(line journalLine, err error) bool {
-		ref, invalid := new(money.Payment).Decode(line.value)
-		if err != nil {
-			before = false
-		} else if line.kind == lineConfirmed && invalid == nil {
-			before = time.Unix(ref.Expiry, 0).Add(journalFileSpan).Before(limit)
-			return false
+		if err == nil && line.kind != lineUnanswered {
+			expiry = time.Unix(line.ref.Expiry, 0)
+		} else if !errors.Is(err, ErrJournalLine) {
+			unread = err
 		}
-		return true
+		return expiry.IsZero()
 	})
-	return before
+	return expiry, unread
 }

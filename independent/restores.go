@@ -152,7 +152,8 @@ func (s restorer) restore(order string) error {
 	l.record.claimed(complete == (s.disaster == threeRetired), "with %s the plan redid %d payments, and called every log complete: %v", s.name, plan.Redone, complete)
 
 	supply := []string{"--supply", plan.Supply.String(), "--redeemed", plan.Redeemed.String()} // rule 6 compares that with the issuer's orders
-	refused("with a wrong supply", sources, destroyed, []string{"--supply", "1"})
+	refused("with a wrong supply", sources, destroyed, []string{"--supply", "1", "--redeemed", plan.Redeemed.String()})
+	refused("with a wrong sum of redeems", sources, destroyed, []string{"--supply", plan.Supply.String(), "--redeemed", "1" + plan.Redeemed.String()})
 	if s.disaster != threeRetired {
 		refused("that left three replicas of each group able to run", sources, supply)
 	}

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,6 +31,7 @@ func TestTheRestoresCommandsWorkAfterARotationOfTheAuthority(t *testing.T) {
 	b.Append(backup.Group{Role: protocol.Coordinator}, (&coordinator.Script{Audit: 1}).Entry(1, nil, nil))
 	b.Append(backup.Group{Role: protocol.Shard}, shard.EntryOf(0, &protocol.Orders{Audit: protocol.Marker{Number: 1}}))
 	b.Flush(ctx)
+	os.Mkdir(filepath.Join(dir, "unmounted"), 0o700)
 	old := b.Store.Trust.Issuing()
 	for _, step := range [][2]string{
 		{"restore retire --out DIR/records", "give --for-good"},
@@ -39,6 +41,8 @@ func TestTheRestoresCommandsWorkAfterARotationOfTheAuthority(t *testing.T) {
 		{"wallet claims --journal DIR --since 48h --out DIR/claims", "Wrote 0 claims"},
 		{"wallet claims --journal DIR --since 48h --out DIR/claims", "choose another name"},
 		{"wallet claims --journal DIR --since yesterday --out DIR/more", "neither a time"},
+		{"wallet claims --journal DIR/unmounted --since 48h --out DIR/more", "is mounted"},
+		{"restore plan --from DIR/backup --claims DIR/more", "does not say which time"},
 		{"authority replace " + string(old), "replaced"},
 		{"restore fetch --from DIR/backup --anchors memory", "no such build"},
 		{"restore plan --from DIR/backup --retired DIR/records --claims DIR/claims", "shard-0, at sites a, b, c"},

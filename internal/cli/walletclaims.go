@@ -55,7 +55,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 	journal := flags.String("journal", "", "take the payments from this directory, which a program has as its client's Journal, and not from a wallet")
 	to := flags.String("out", "", "the file to write, which must not exist")
 	cmd.MarkFlagRequired("out")
-	write := func(list func(time.Time) iter.Seq2[client.Claim, error]) error {
+	write := func(whole bool, list func(time.Time) iter.Seq2[client.Claim, error]) error {
 		from, err := since()
 		if err != nil {
 			return err
@@ -68,7 +68,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		if err != nil {
 			return err
 		}
-		count, err := writeClaims(*to, c.ClientConfig(credential, 0), from, list(from))
+		count, err := writeClaims(*to, c.ClientConfig(credential, 0), from, whole, list(from))
 		if err != nil {
 			return err
 		}
@@ -76,29 +76,43 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		return (&printer{cmd, asJSON}).print(map[string]any{"path": *to, "claims": count}, "Wrote %s to %s. Send it to the operator.", plural(count, "claim"), *to)
 	}
 	fromWallet := withStore(cmd, func(s walletFile, _ *printer, _ []string) error {
-		return write(func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) })
+		return write(true, func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) })
 	}).RunE
 	cmd.MarkFlagsMutuallyExclusive("journal", "wallet")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *journal == "" {
 			return fromWallet(cmd, args)
 		}
-		var damage error
-		err := write(func(from time.Time) iter.Seq2[client.Claim, error] {
+		from, err := since()
+		if err != nil {
+			return err
+		}
+		lack := journalLacks(cmd, *journal, from)
+		return cmp.Or(write(lack == nil, func(from time.Time) iter.Seq2[client.Claim, error] {
 			return func(yield func(client.Claim, error) bool) {
 				for claim, err := range client.ReadJournal(*journal, from) {
-					if errors.Is(err, client.ErrJournalLine) {
-						cmd.PrintErrln(err)
-						damage = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
-					} else if !yield(claim, err) {
+					if !errors.Is(err, client.ErrJournalLine) && !yield(claim, err) {
 						return
 					}
 				}
 			}
-		})
-		return cmp.Or(err, damage)
+		}), lack)
 	}
 	return cmd
+}
+
+// journalLacks says why a journal may lack payments, if so, and names each damaged line.
+func journalLacks(cmd *cobra.Command, dir string, since time.Time) (lack error) {
+	if entries, _ := os.ReadDir(dir); len(entries) == 0 {
+		return fmt.Errorf("%s is empty: check that its disk is mounted. If the program has paid nothing, send the file, and tell the operator so", dir)
+	}
+	for _, err := range client.ReadJournal(dir, since) {
+		if errors.Is(err, client.ErrJournalLine) {
+			cmd.PrintErrln(err)
+			lack = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
+		}
+	}
+	return lack
 }
 
 func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
@@ -118,7 +132,7 @@ func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
 	}
 }
 
-func writeClaims(path string, config client.Config, since time.Time, list iter.Seq2[client.Claim, error]) (count int, _ error) {
+func writeClaims(path string, config client.Config, since time.Time, whole bool, list iter.Seq2[client.Claim, error]) (count int, _ error) {
 	if _, err := os.Lstat(path); err == nil { // it may be a wallet
 		return 0, fmt.Errorf("%s exists: choose another name", path)
 	}
@@ -127,7 +141,11 @@ func writeClaims(path string, config client.Config, since time.Time, list iter.S
 		return 0, err
 	}
 	defer os.Remove(draft.Name())
-	count, err = client.WriteClaimsSince(draft, config, since, list)
+	if whole {
+		count, err = client.WriteClaimsSince(draft, config, since, list)
+	} else {
+		count, err = client.WriteClaims(draft, config, list)
+	}
 	if err := cmp.Or(err, draft.Sync(), draft.Close()); err != nil {
 		return 0, err
 	}

@@ -14,7 +14,10 @@ import (
 func (n *node) takeUpDisk(ctx context.Context) error {
 	empty := isEmpty(n.DataDir)
 	n.lostAnchorChoice = n.Self.Role.HasLog() && n.Cluster.LostAnchorPlace(n.Self, empty && n.Cluster.Map().Version == 0)
-	if !empty || !n.Cluster.DoubtsRestore(n.Self) {
+	if !n.Cluster.DoubtsRestore(n.Self) {
+		return nil
+	} else if !empty { // it must not wait, since it may hold the map itself. Its directory refuses a wrong guess.
+		n.admin.Latest(ctx)
 		return nil
 	}
 	n.Log.Warn("waiting for a copy of the map, which says whether the cluster has been restored", "remedy", "if this lasts, copy map.json from any other node's directory, and restart")

@@ -32,10 +32,18 @@ A file goes only after a confirmation, and only if it is 48 hours old both by th
 
 ## Cost
 
-With a journal, each confirmation waits for one or two syncs of its disk. A payment that a later one overtakes is written twice. A client without a journal is unchanged.
-Writing every payment before it is sent would be simpler still, but doubles the files, or needs a kind of line that 1bac1a95 calls damaged.
+With a journal, each confirmation waits for one or two syncs of its disk. Most payments take two lines, of which the second has only their ref, and one that is rejected after 40 ms is claimed as unanswered.
+`wallet claims --journal` decodes the whole journal two to four times. A client without a journal is unchanged.
 
 ## What is left
 
 A client keeps no journal unless `Config.Journal` is set. Refusing to send without one would stop every program that keeps its own bytes, as the released manual allows.
 A directory by default would stop those that have no home, and write gigabytes an hour unasked. Neither has been built, so this half of K9 is open.
+
+## Attack
+
+An outside test of clients showed five of these ways on real processes, and its script holds. A second tester then found three more, all mended since.
+
+- A payment that was under way at a crash had no line for two seconds, though `Outcomes` could confirm it afterwards. It now gets one within 80 ms, plus a sync.
+- Lines were chosen by the writer's clock alone. Their expiries now count too. `TestAPaymentIsClaimedThoughItsSenderCrashedWithASlowClock` has both cases.
+- The first confirmation after a long outage removed the payments that the outage had interrupted. A file now stays until a later one, with a confirmation, is 48 hours old too.

@@ -19,3 +19,7 @@ The test is `TestALostMintHidesNoLostRedeem`.
 
 A script that restores with `--supply` alone is now refused in just those cases, with a message that names the flag. Demanding it always would also have stopped restores that can hide nothing.
 So leaving the flag out states that nothing was ever redeemed. If that is false, and a network's very first redeem is lost unclaimed beside an equal mint, the build cannot know.
+
+## Attack
+
+A tester lost an equal mint and redeem on real processes. The build was refused without `--redeemed`, with the true figure, and with 0.

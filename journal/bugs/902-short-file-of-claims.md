@@ -14,7 +14,7 @@ A file did not say which time it covered, and the plan took any file for all of 
 ## Fix
 
 A file has a signed line `covers SINCE WRITTEN`. The plan works out from when claims are needed, by the earliest expiry that the logs leave open, and prints that time.
-It names a provider if any of its files begins later, was written before the first node was retired or the backup last heard of a group, or lacks the line. Such a file's claims are still redone.
+It names a provider if any of its files begins later, was written before the last node was retired or the backup last heard of a group, or lacks the line. Such a file's claims are still redone.
 The test is `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`.
 
 ## Cost
@@ -23,5 +23,9 @@ The restore of 1bac1a95 refuses a file with the new line, so the operator needs 
 
 ## What is left
 
-If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets.
+If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets. A stale wallet, or a journal that was begun late, still says that it covers the whole time.
 We thought of dating the stop by the latest claim. One provider could then make all others look short.
+
+## Attack
+
+We first went by the earliest record, so one retired host with a slow clock cancelled the check. Files from a damaged journal, or an empty directory, also said that they were whole. Both are mended.

@@ -19,3 +19,7 @@ The review suggested pruning nothing at level 0. That would have left the guess 
 ## Cost
 
 Outcomes are kept longer, by the time between the retention's start and the last change of leader at level 0.
+
+## Attack
+
+A second reader read it and ran its planted bugs, and found nothing. It was not tried on real processes.

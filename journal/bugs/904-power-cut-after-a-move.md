@@ -20,3 +20,7 @@ The tests are `TestAPowerCutJustAfterDirectoriesWereMovedLosesNothing` and `Test
 ## Cost
 
 One sync for each file at a start, 32 at a time. After a copy, the start waits until the disk has all of it.
+
+## Attack
+
+The first script holds, and so did moving five sites' directories and archives with no sync at all. By reading, an archive that is replaced by a copy while its node runs is not synced.

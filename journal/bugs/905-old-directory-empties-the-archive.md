@@ -19,3 +19,7 @@ We first meant to write the stub when the volume is opened. But a replica opens 
 ## Cost
 
 A volume that the group prunes while this replica's data directory is lost stays in its archive.
+
+## Attack
+
+The first script holds. Two wiped replicas beside a cut and a damaged volume mended both.

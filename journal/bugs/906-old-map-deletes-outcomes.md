@@ -20,3 +20,8 @@ Logging the period in each coordinator group would also do, and needs a new leve
 ## Cost
 
 Nothing is deleted while a leader cannot reach the map, or for two seconds after its start. With a retention, each coordinator replica asks the map's five replicas once a second.
+
+## Attack
+
+The first script holds. A tester then paused three replicas while the period was lengthened, and the leader deleted what had come of age meanwhile. A gap of over 20 s now counts as no time,
+as `TestALeaderPrunesNothingForTheTimeThatItWasPaused` shows. After a shorter pause, outcomes that were within those seconds of their old end can still go.

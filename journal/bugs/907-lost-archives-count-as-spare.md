@@ -19,3 +19,7 @@ The tests are `TestAnArchiveThatOnlyShowsItsFolderIsAway` and `TestOldOutcomesMo
 ## Cost
 
 One small read of the archive every two seconds. Changes that need a sound group are refused while too many archives are away.
+
+## Attack
+
+With all five archives away the status spared no site, and payments settled. Volumes that were removed from folders that stayed went unnoticed for 40 s, until the scrub found them.

@@ -18,3 +18,7 @@ Payments that wait for the processor are a backlog too, by the same 0.3 s. The t
 ## What is left
 
 That seed's longest wait is 5.4 s, as it was 5.2 s before. It comes before the hand-overs did, from a burst far above what the processors carry.
+
+## Attack
+
+A second reader only read it.

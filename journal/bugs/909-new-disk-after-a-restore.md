@@ -18,3 +18,7 @@ Our first fix made a node with data wait too. Five replicas of a map that had be
 ## Cost
 
 Such a node waits until somebody gives it the map, and logs which file to copy.
+
+## Attack
+
+The first script holds, and so did two whole sites on new disks. A replica that had kept its data and lost only those two files still exited at every start. It now asks for the map once, which that test also covers.

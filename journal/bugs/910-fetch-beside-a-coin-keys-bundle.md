@@ -13,3 +13,7 @@ The fetch knew a bundle of the old cluster only by its credentials, and a key's 
 ## Fix
 
 Any file of an older node refuses the fetch, before it has given anything out. The test is `TestAFetchAddsNothingToABundleOfACoinKey`. It costs nothing.
+
+## Attack
+
+The first script holds. Nothing more was found.

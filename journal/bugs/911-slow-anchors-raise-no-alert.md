@@ -16,3 +16,7 @@ An anchor's sync counts in the time of the log's, which it follows. Counting it 
 The test is `TestADurableAnchorsSyncCountsInTheDisksTime`. It costs two readings of the clock for each write to a log.
 
 Our first form wrapped the anchor's file. The log then no longer knew it for an anchor, and would not have put a removed one back.
+
+## Attack
+
+The first script holds, with a mean of 0.22 s.

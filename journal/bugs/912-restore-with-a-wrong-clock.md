@@ -22,3 +22,7 @@ A provider's false claim holds the build up until its file is replaced or taken 
 ## What is left
 
 A clock that is ahead still becomes the new cluster's, as `TestAClockThatIsAheadDoesNotSetARestoredClustersTime` shows. One that is behind goes unnoticed if nobody claims a later payment, and those are then called expired, and not lost.
+
+## Attack
+
+On real processes, a clock before the backup's end and one between that and a claim were both refused. With the clock right, the payment survived.

@@ -67,21 +67,20 @@ func TestTheBackupsOfTheSecondReleaseAreRestored(t *testing.T) {
 	}
 }
 
-// wantANewDiskToJoin leaves a replica only its credential, and starts it twice.
+// wantANewDiskToJoin starts a replica with only its credential, and then with only that and its data.
 func wantANewDiskToJoin(ctx context.Context, t *testing.T, c *local.Cluster) {
 	node := protocol.Node{Role: protocol.Shard, Group: 1, Site: 4}
-	c.Kill(node)
-	files, err := filepath.Glob(filepath.Dir(c.Config.DataDir(node)) + "/*")
-	for _, path := range files {
-		if filepath.Base(path) != "credential.pem" {
-			err = errors.Join(err, os.RemoveAll(path))
+	for _, kept := range [][]string{{"credential.pem"}, {"credential.pem", "data"}} {
+		c.Kill(node)
+		files, err := filepath.Glob(filepath.Dir(c.Config.DataDir(node)) + "/*")
+		for _, path := range files {
+			if !slices.Contains(kept, filepath.Base(path)) {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
 		}
-	}
-	for range 2 {
 		if err := errors.Join(err, c.Restart(node), c.WaitReady(ctx)); err != nil {
 			t.Fatal(err)
 		}
-		c.Kill(node)
 	}
 }
 

@@ -185,7 +185,9 @@ func TestALeapOfLogTimePrunesNoOutcomeEarly(t *testing.T) {
 }
 
 // Bug 293.
-func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
+func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) { lengthenWhileLogTimeIsAhead(t, true) }
+
+func lengthenWhileLogTimeIsAhead(t *testing.T, baseLevelMayForget bool) {
 	const short, long = 2 * windowSeconds, 4 * windowSeconds
 	for _, order := range [][]string{{"leap", "lengthen"}, {"lengthen", "elect", "leap"}, {"leap", "lengthen", "elect"}, {"finalise", "leap", "lengthen", "elect"}} {
 		t.Run(strings.Join(order, ","), func(t *testing.T) {
@@ -220,7 +222,7 @@ func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
 					keep(long)
 				case "elect":
 					leader = leader.successor()
-					if leader.SetTopology(topology); order[0] != "finalise" {
+					if leader.SetTopology(topology); baseLevelMayForget && order[0] != "finalise" {
 						forgotten = s.agreed - s.lead - from
 					}
 				}

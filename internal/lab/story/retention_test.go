@@ -82,3 +82,18 @@ func TestARetentionThatIsDatedAheadLetsNoLaterLeapPruneEarly(t *testing.T) {
 	s.settle(leader)
 	leader.expectOutcome(p, protocol.Confirmed)
 }
+
+// The period may have been lengthened meanwhile.
+func TestALeaderPrunesNothingForTheTimeThatItWasPaused(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	leader := s.open(in)
+	leader.SetTopology(keeping(2*windowSeconds, s.agreed))
+	p := leader.payment(coins{in}, coins{s.coinAt(right)})
+	leader.submit(p)
+	s.settle(leader)
+	s.expect(p, protocol.Confirmed)
+	s.now, s.agreed = s.now+time.Hour, s.agreed+3600
+	s.settle(leader)
+	leader.expectOutcome(p, protocol.Confirmed)
+}

@@ -37,10 +37,10 @@ func (p *planning) judgeClaimFiles() {
 	p.Silent = slices.Compact(p.Silent)
 }
 
-// stoppedAt returns when the first node was retired, since all are stopped before that. Without records, it knows only when the backup last heard of them.
+// stoppedAt returns when the last node was retired, so that no slow clock can hide a payment. Without records, it knows only when the backup last heard of them.
 func (p *planning) stoppedAt() (at time.Time) {
 	for _, r := range p.records {
-		if at.IsZero() || !r.At.IsZero() && r.At.Before(at) {
+		if r.At.After(at) {
 			at = r.At
 		}
 	}

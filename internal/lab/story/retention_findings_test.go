@@ -1,0 +1,7 @@
+//go:build findings
+
+package story
+
+import "testing"
+
+func TestANewLeaderOfTheBaseLevelPrunesOnTime(t *testing.T) { lengthenWhileLogTimeIsAhead(t, false) }
