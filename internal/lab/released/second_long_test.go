@@ -23,7 +23,7 @@ const founded, upgraded = "1bac1a95.tar.xz", "1bac1a95-upgraded.tar.xz"
 func TestTheStoredDataOfTheSecondReleaseOpensWhole(t *testing.T) {
 	dir := unpackArchive(t, founded)
 	ctx, c := startUnpacked(t, dir)
-	wantBank(t, todays(t, dir), readRecord(t, dir))
+	wantBank(t, todays(t, dir), readRecord(t, dir), "january")
 	wantWhole(ctx, t, c)
 }
 
@@ -59,7 +59,7 @@ func TestTheBackupsOfTheSecondReleaseAreRestored(t *testing.T) {
 			wantRestored(ctx, t, c, told)
 			kestrel.wantAudit(minted+told.MintedLater, redeemed)
 			if archive == founded {
-				wantBank(t, kestrel, told)
+				wantBank(t, kestrel, told, "january-again") // since the restore has lost that list
 			}
 			wantWallets(t, kestrel, told)
 			wantANewDiskToJoin(ctx, t, c)
@@ -108,7 +108,8 @@ func wantRestored(ctx context.Context, t *testing.T, c *local.Cluster, told reco
 }
 
 // wantBank checks the orders, and the bank's owners, each of whom had 1,000. By now all that was pending or reserved has expired.
-func wantBank(t *testing.T, kestrel program, told record) {
+// It finishes the pending list under some key.
+func wantBank(t *testing.T, kestrel program, told record, listKey string) {
 	hotel := told.Said["hotel"].Address
 	bank := func(owner string, args ...string) reply {
 		t.Helper()
@@ -145,7 +146,7 @@ func wantBank(t *testing.T, kestrel program, told record) {
 	bank("guest", "reclaim", told.Said["reserved"].Token)
 	bank("cancelling", "status")
 	bank("listing", "status")
-	bank("listing", "pay-list", "wages.csv", "--idempotency-key", "january", "--out", "pending.paid.csv")
+	bank("listing", "pay-list", "wages.csv", "--idempotency-key", listKey, "--out", "finished.csv")
 	kestrel.wallet("hotel", "receive", told.Said["keyed"].Receipt)
 
 	for owner, paid := range map[string]uint64{"keyed": 10, "listed": 21 + 22 + 23, "guest": 60, "cancelled": 0, "cancelling": 0, "listing": 21 + 22} {
