@@ -25,7 +25,11 @@ func (w *Wallet) Capture(ctx context.Context, c Cluster, t Token, amount uint64)
 		return Payment{}, invalid(fmt.Errorf("only %d is reserved", t.Amount()))
 	}
 	p, err := w.spendReserved(ctx, c, t, func(info client.Info, gone bool) (money.Payment, error) {
-		p := t.capture(info.Network, amount, t.captureExpiry(info, info.Expiry()))
+		latest := info.Expiry()
+		if w.hasDevice() { // which is promised that long to sign
+			latest += captureStep(info) - 1
+		}
+		p := t.capture(info.Network, amount, t.captureExpiry(info, latest))
 		if clusterTime(info).Unix() > p.Expiry {
 			return p, fmt.Errorf("the reservation ended at %s, so only its payer can take the money", t.Until().Format(time.RFC3339))
 		} else if gone { // it may be yet to come, and the cluster would reject this very capture for good

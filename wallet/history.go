@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 )
 
@@ -35,6 +36,23 @@ func (a account) history(info client.Info) history {
 func (a account) mayLackAnything() bool {
 	o, _ := a.owner()
 	return o.StaleAt != 0 || a.mayPay() != nil
+}
+
+// checkRejection is the question for a rejected payment of a key or a debt. An old copy may
+// have made it before it knew itself for one, as a second try at what the lost history has paid.
+func (a account) checkRejection(p Payment) error {
+	if o, _ := a.owner(); p.Result.Answer() == api.Answer_ANSWER_REJECTED && (a.mayPay() != nil || p.Saved.Unix() <= o.StaleAt) {
+		return fmt.Errorf("payment %s was %s, but %w", p.ID(), p.Result, errLostHistory)
+	}
+	return nil
+}
+
+// doubtRejection adds the error of [account.checkRejection], if any, to that of a call.
+func (w *Wallet) doubtRejection(p Payment, err error) error {
+	if p.Result.Answer() != api.Answer_ANSWER_REJECTED {
+		return err
+	}
+	return errors.Join(maybePaid(w.view(func(a account) error { return a.checkRejection(p) })), err)
 }
 
 func (h history) mayLack(unix int64, margin time.Duration) bool {

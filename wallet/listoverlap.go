@@ -14,6 +14,8 @@ import (
 //   - a new list is refused if an unfinished one has paid any of its lines;
 //   - an unfinished list pays no more once a later one has paid any of the lines that it has left;
 //   - a new list with no key is refused if any list has paid any of its lines.
+//
+// A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists with all the same lines.
 
 // lists is the row of listsTable.
 type lists struct {
@@ -107,15 +109,26 @@ func (a account) firstToShare(keys []string, batches []*batch) (key string, shar
 	return "", 0
 }
 
+// suspects returns those of some lists at which this one may be another try.
+func (r *listRun) suspects(a account, keys []string) []string {
+	if r.key.namesContents() || r.options.knownAs != "" {
+		return keys
+	}
+	return slices.DeleteFunc(keys, func(key string) bool {
+		use, _ := a.keyRow(key)
+		return use.Terms != r.key.Terms
+	})
+}
+
 // checkListIsNew is for a list whose key has no row.
-func (a account) checkListIsNew(key callerKey, batches []*batch) error {
-	if other, shared := a.firstToShare(a.unfinishedLists(), batches); other != "" {
+func (r *listRun) checkListIsNew(a account) error {
+	if other, shared := a.firstToShare(r.suspects(a, a.unfinishedLists()), r.batches); other != "" {
 		return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: run that again as it was, and then pay only what is still owed. To pay them a second time now, give them other references", ErrConflict, shared, other)
 	}
-	if !key.namesContents() {
+	if !r.key.namesContents() {
 		return nil
 	}
-	if other, shared := a.firstToShare(a.listKeys(), batches); other != "" {
+	if other, shared := a.firstToShare(a.listKeys(), r.batches); other != "" {
 		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: take them out, or give this list a key to pay them again", ErrConflict, shared, other)
 	}
 	return nil
@@ -136,11 +149,15 @@ func errBegunUnder(key string) error {
 }
 
 // checkNotTakenOver is for the batches that a list has left unpaid.
-func (a account) checkNotTakenOver(own keyUse, unpaid []*batch) error {
+func (r *listRun) checkNotTakenOver(a account, own keyUse, unpaid []*batch) error {
 	later := slices.DeleteFunc(a.listKeys(), func(key string) bool {
 		use, _ := a.keyRow(key)
 		return cmp.Or(cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)) <= 0
 	})
+	// One that a restore has ended is never finished otherwise.
+	if !slices.ContainsFunc(a.paymentsOfList(r.key.Name), saved.lost) {
+		later = r.suspects(a, later)
+	}
 	if other, shared := a.firstToShare(later, unpaid); other != "" {
 		return fmt.Errorf("%w: the later list %q has paid %d of the lines that this one had left, so this one pays no more: pay whatever is still owed as a new list, under a new key", ErrConflict, other, shared)
 	}

@@ -256,6 +256,9 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		return s, nil
 	})
 	p.Repeated = repeated && p.Inputs != nil
+	if key.Name != "" || d != nil {
+		err = w.doubtRejection(p, err)
+	}
 	if repeated || !knownUnpaid {
 		err = maybePaid(err)
 	}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 )
@@ -205,7 +207,7 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid],
 // until a restore of the cluster has lost some of its lines, or a later list has paid some that it had left. Then it pays no more.
 //
-// A new list gives [ErrConflict] if one that is unfinished has paid any of the same lines.
+// A new list gives [ErrConflict] if the same list is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error) {
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
@@ -219,6 +221,13 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	}
 	if err := w.checkNetwork(c); err != nil {
 		return nil, maybePaid(err)
+	}
+	if !o.dryRun {
+		done, err := w.awaitListTurn(ctx)
+		if err != nil {
+			return nil, maybePaid(err)
+		}
+		defer done()
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
 	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: checkNotSuccessor(payees, c.Info())}
@@ -236,6 +245,13 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, err
 	}
 	return results, cmp.Or(w.payBatches(ctx, c, run.open, results), run.ended)
+}
+
+// awaitListTurn lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
+func (w *Wallet) awaitListTurn(ctx context.Context) (done func(), _ error) {
+	stored, _ := w.store.listTurns.LoadOrStore(w.name, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
 }
 
 func (w *Wallet) payBatches(ctx context.Context, c Cluster, batches []*batch, results []PayeeResult) error {
@@ -341,7 +357,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), a.checkListIsNew(r.key, r.batches))
+		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), r.checkListIsNew(a))
 	}
 	return use, used, err
 }
@@ -353,7 +369,7 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 		if err := a.mayPay(); err != nil {
 			return maybePaid(err)
 		}
-		refusal = a.checkNotTakenOver(use, unpaid)
+		refusal = r.checkNotTakenOver(a, use, unpaid)
 		for _, b := range unpaid {
 			refusal = cmp.Or(refusal, b.checkUnpaid(a, c))
 		}

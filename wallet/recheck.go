@@ -112,7 +112,7 @@ func (w *Wallet) recheckAll(ctx context.Context, c Cluster, since time.Time, spa
 	if err := errors.Join(w.finishHolders(ctx, c, since, spans), w.unbookLost(ctx, c, since)); err != nil {
 		return nil, err
 	}
-	losses, _, err := w.recheck(ctx, c, since, spans, nil)
+	losses, _, err := w.recheck(ctx, c, since, spans, money.Digest{})
 	reserved, unclear := w.lostReservations(ctx, c, since)
 	return append(losses, reserved...), errors.Join(err, unclear)
 }
@@ -186,16 +186,13 @@ func (w *Wallet) unbookLost(ctx context.Context, c Cluster, since time.Time) err
 	return errors.Join(err, unclear)
 }
 
-// recheck returns the wallet's losses, and the coins that it had from them. The caller may know of some that none of its payments has spent.
-func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans *lostSpans, missing []money.Coin) (losses []Loss, gone map[money.Coin]bool, _ error) {
+// recheck returns the wallet's losses, and the coins that it had from them. The caller may know that a pending payment is rejected.
+func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans *lostSpans, rejected money.Digest) (losses []Loss, gone map[money.Coin]bool, _ error) {
 	absent, err := w.absentReceipts(ctx, c, since, spans) // first, so that whichever payment has spent one is then found
 	if err != nil {
 		return nil, nil, err
 	}
-	lost, spent, err := w.lostPayments(ctx, c, since.Add(-c.Info().AdmissionWindow), spans)
-	for _, coin := range missing {
-		delete(spent, coin)
-	}
+	lost, spent, err := w.lostPayments(ctx, c, since.Add(-c.Info().AdmissionWindow), spans, rejected)
 	if absent = slices.DeleteFunc(absent, func(h heldCoin) bool { return spent[h.Coin] }); err != nil || len(absent)+len(lost) == 0 {
 		return nil, nil, err
 	}
@@ -227,7 +224,7 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 	for _, m := range lost { // a time that is given too late must not make the wallet stale
 		unexplained := m.saved.confirmed() && slices.ContainsFunc(m.payment.Inputs, func(c money.Coin) bool { return !back[c] && !gone[c] })
 		if earlier := time.Unix(m.payment.Expiry, 0).Add(-ownRecheck); unexplained && earlier.Before(since) {
-			return w.recheck(ctx, c, earlier, spans, missing)
+			return w.recheck(ctx, c, earlier, spans, rejected)
 		}
 	}
 	return losses, gone, w.update(func(a account) error {
@@ -291,7 +288,7 @@ func withoutConfirmed(ctx context.Context, c Cluster, held []heldCoin) ([]heldCo
 }
 
 // lostPayments returns those that the cluster calls lost, and the inputs of all others that may have settled.
-func (w *Wallet) lostPayments(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) (lost []madePayment, spent map[money.Coin]bool, _ error) {
+func (w *Wallet) lostPayments(ctx context.Context, c Cluster, since time.Time, spans *lostSpans, rejected money.Digest) (lost []madePayment, spent map[money.Coin]bool, _ error) {
 	made, err := list(w, func(a account) (made []madePayment) {
 		for _, s := range a.paymentsSince(since, nil) {
 			if s.mayHavePaid() || s.Undone {
@@ -326,7 +323,7 @@ func (w *Wallet) lostPayments(ctx context.Context, c Cluster, since time.Time, s
 			lost = append(lost, m)
 		}
 		for _, coin := range m.payment.Inputs {
-			spent[coin] = spent[coin] || reason.Answer() != api.Answer_ANSWER_REJECTED
+			spent[coin] = spent[coin] || reason.Answer() != api.Answer_ANSWER_REJECTED && m.saved.Ref.Digest != rejected
 		}
 	}
 	return lost, spent, nil
@@ -380,11 +377,11 @@ func (a account) hasLost(r Receipt) bool {
 	return load(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), &e) && e.Mismatch == lostMark
 }
 
-// notLost returns those of some absent coins that no restore has lost, and which another copy of the wallet must therefore have spent.
-func (w *Wallet) notLost(ctx context.Context, c Cluster, absent []money.Coin) ([]money.Coin, error) {
+// notLost returns those of some absent coins that no restore has lost, and which must therefore have been spent.
+func (w *Wallet) notLost(ctx context.Context, c Cluster, absent []money.Coin, rejected money.Digest) ([]money.Coin, error) {
 	if len(absent) == 0 {
 		return nil, nil
 	}
-	_, gone, err := w.recheck(ctx, c, clusterTime(c.Info()).Add(-ownRecheck), new(lostSpans), absent)
+	_, gone, err := w.recheck(ctx, c, clusterTime(c.Info()).Add(-ownRecheck), new(lostSpans), rejected)
 	return slices.Collect(without(gone, slices.Values(absent))), err
 }

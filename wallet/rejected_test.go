@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -31,9 +32,9 @@ func TestARejectedKeyStaysRejectedAndANewKeyPaysOnce(t *testing.T) {
 					case "transfer":
 						return w.Pay(ctx, l, bill.To, 30, key, made)
 					case "request":
-						return w.PayRequest(ctx, l, bill, key)
+						return w.PayRequest(ctx, l, bill, key, made)
 					case "refund":
-						return w.PayRefund(ctx, l, owed.Coin, bill.To, key)
+						return w.PayRefund(ctx, l, owed.Coin, bill.To, key, made)
 					default:
 						return w.Submit(ctx, l, signed(must(w.PrepareRedeem(ctx, l, 30, time.Hour, key, made))), key)
 					}
@@ -56,8 +57,12 @@ func TestARejectedKeyStaysRejectedAndANewKeyPaysOnce(t *testing.T) {
 				if !inDoubt {
 					want -= 30
 				}
+				var doubt error
+				if how == "spent" { // or the key itself
+					doubt = wallet.ErrMaybePaid
+				}
 				for i := range 2 {
-					if p, err := pay("first"); err != nil || !p.Result.Final() || p.Result.Confirmed() || !p.Repeated || p.SavedAs != first.SavedAs {
+					if p, err := pay("first"); !errors.Is(err, doubt) || !p.Result.Final() || p.Result.Confirmed() || !p.Repeated || p.SavedAs != first.SavedAs {
 						t.Errorf("repeat %d is %v, with repeated %t and the error %v", i, p.Result, p.Repeated, err)
 					}
 					if p, err := pay("second"); inDoubt {

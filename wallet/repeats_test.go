@@ -249,3 +249,69 @@ func TestRecheckTakesNoSpentCoinForALostOne(t *testing.T) {
 	}
 	wantErrorIs(t, old.Check(ctx, backupOf(l)), wallet.ErrStale)
 }
+
+func TestALateCancelLeavesASaleThatARestoreHasKept(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	payer, shop := funded(t, l, 1000), create(t)
+	must(shop.Take(ctx, l, receiptOf(must(payer.PayRequest(ctx, l, must(shop.NewRequest("sale", 300, time.Now().Add(time.Hour))))))))
+	restored := backupOf(l)
+	restored.after = away
+	p, _ := shop.Pay(ctx, restored, stranger, 100)
+	restored.after = nil
+	if !must(shop.Cancel(ctx, restored, p.ID())).Result.Confirmed() || !must(shop.Request("sale")).Paid() {
+		t.Error("the payment is cancelled, or the sale is unpaid")
+	}
+}
+
+func TestARejectionThatShowsAnOldCopyDoesNotCallItsKeyUnpaid(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 1000)
+	old := w.image(t)
+	must(w.Pay(ctx, l, stranger, 400, wages))
+	for range 2 {
+		wantErrorIs(t, errorOf(old.Pay(ctx, l, stranger, 400, wages)), wallet.ErrMaybePaid)
+		wantErrorIs(t, errorOf(old.PaymentFor("wages of José")), wallet.ErrMaybePaid)
+		check(old.Accept())
+	}
+}
+
+func TestOfTwoListsAtOnceWithMoneyForOneOnlyOnePays(t *testing.T) {
+	l := newLedger()
+	w := funded(t, l, 4000)
+	inParallel(2, func(n int) {
+		var list []wallet.Payee
+		for i := range 3000 {
+			list = append(list, wallet.Payee{To: stranger, Amount: 1, Reference: fmt.Sprint(n, i)})
+		}
+		w.PayList(t.Context(), l, list, wallet.WithKey(fmt.Sprint(n)))
+	})
+	wantSpendable(t, w, 1000)
+}
+
+func TestAListWithTheNewIssuersAddressPaysNothing(t *testing.T) {
+	l := newUpgraded()
+	w := funded(t, l.ledger, 100)
+	l.successor = stranger
+	wantError(t, errorOf(w.PayList(t.Context(), l, []wallet.Payee{{To: stranger, Amount: 1}}, wages, wallet.DryRun())), "issuer's signing keys")
+}
+
+func TestLastMonthsReceiptsDoNotPassForAnUnfinishedLists(t *testing.T) {
+	l, ctx, list := newLedger(), t.Context(), []wallet.Payee{{To: stranger, Amount: 10}}
+	w, contents := funded(t, l, 100), wallet.ContentsKey(list)
+	must(w.PayList(ctx, l, list, wallet.WithKey(contents)))
+	l.before = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents))), wallet.ErrPending)
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey(contents))), wallet.ErrConflict)
+}
+
+func TestAReclaimThatIsTooOldToSayStillFindsTheRest(t *testing.T) {
+	l, payer, merchant, token := reserved(t)
+	l.before, l.elapsed = away, time.Hour
+	wantErrorIs(t, errorOf(payer.Reclaim(t.Context(), l, token, 0)), wallet.ErrPending)
+	l.before, l.elapsed = nil, time.Hour-time.Minute
+	must(merchant.Capture(t.Context(), l, token, 45))
+	l.elapsed, l.pruned = 48*time.Hour, true
+	wantError(t, errorOf(payer.Reclaim(t.Context(), l, token, 44)), "nothing is left")
+	payer.Reclaim(t.Context(), l, token, 45)
+	wantBooks(t, payer, 55, "minted reserved received")
+}

@@ -20,4 +20,8 @@ The name is always recorded, and `wallet/listoverlap.go` has the rules between l
 
 ## Cost
 
-Next month's list needs a key. Two lists that share a line cannot run at once.
+Next month's list needs a key. Two files that share a line cannot be unfinished at once.
+
+## A failed attempt
+
+At first one shared line was enough for any two lists. `TestKilledServiceEndsWithExactBooks` then failed: a bank's program has many lists under way, and one that shared a line by chance could never finish.
