@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,12 +21,22 @@ import (
 // A Claim is a payment that a provider lists for a restore: one that it saw confirmed, or one that had no answer.
 type Claim = claims.Claim
 
-// WriteClaims writes the file that the operator asks for before a restore, signed with the provider's credential. It needs no cluster.
+// WriteClaimsSince writes the file that the operator asks for before a restore, signed with the provider's credential. It needs no cluster.
+// The list must have every payment from some time until now, and the file says so.
+func WriteClaimsSince(w io.Writer, config Config, since time.Time, list iter.Seq2[Claim, error]) (count int, _ error) {
+	return writeClaims(w, config, claims.Period{Since: since.Unix(), Written: time.Now().Unix()}, list)
+}
+
+// WriteClaims is [WriteClaimsSince] for a list that may lack some payments. A restore redoes its claims, and still names the provider as one whose payments may be lost.
 func WriteClaims(w io.Writer, config Config, list iter.Seq2[Claim, error]) (count int, _ error) {
+	return writeClaims(w, config, claims.Period{}, list)
+}
+
+func writeClaims(w io.Writer, config Config, period claims.Period, list iter.Seq2[Claim, error]) (count int, _ error) {
 	if config.TLS == nil || len(config.TLS.Certificates) == 0 {
 		return 0, errors.New("client: Config.TLS has no certificate to sign claims with: give it the provider's, as LoadTLS does")
 	}
-	return claims.Write(w, config.Network, config.TLS.Certificates[0], list)
+	return claims.Write(w, config.Network, period, config.TLS.Certificates[0], list)
 }
 
 // ErrJournalLine marks a line of a journal that is damaged. The lines after it can still be read.
@@ -34,28 +45,39 @@ var ErrJournalLine = errors.New("the line is damaged")
 // ReadJournal yields the claims in a [Config.Journal] from some time on. Clients may be writing to it.
 func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 	return func(yield func(Claim, error) bool) {
-		unanswered := map[string]*Claim{} // by their refs
+		// Lines are in order only within a file, so either may come first.
+		unanswered, told := map[money.Ref][]byte{}, map[money.Ref]bool{}
 		for line, err := range journalLines(dir, since) {
-			var p money.Payment
-			if err != nil || line.kind == lineConfirmed {
-				if !yield(Claim{Payment: line.value}, err) {
+			if err != nil && !yield(Claim{}, err) {
+				return
+			} else if err != nil || !line.recent {
+				continue
+			}
+			if line.kind != lineUnanswered {
+				told[line.ref] = true
+			}
+			if line.kind != lineTold {
+				unanswered[line.ref] = line.value
+			}
+			if payment := unanswered[line.ref]; payment != nil && told[line.ref] {
+				delete(unanswered, line.ref)
+				if delete(told, line.ref); !yield(Claim{Payment: payment}, nil) {
 					return
 				}
-			} else if ref, err := p.Decode(line.value); err == nil && line.kind == lineUnanswered {
-				unanswered[string(appendRef(nil, ref))] = &Claim{Payment: line.value, Unanswered: true}
 			}
 		}
-		if len(unanswered) == 0 {
-			return
-		}
-		for line := range journalLines(dir, since) {
-			if claim := unanswered[string(line.value)]; claim != nil && line.kind == lineTold {
-				claim.Unanswered = false
-			}
-		}
-		for _, claim := range unanswered {
-			if !yield(*claim, nil) {
+		for _, payment := range unanswered {
+			if !yield(Claim{Payment: payment, Unanswered: true}, nil) {
 				return
+			}
+		}
+		for line := range journalLines(dir, since) { // for the payments that had waited since before that time
+			if len(told) == 0 {
+				return
+			} else if line.kind == lineUnanswered && !line.recent && told[line.ref] {
+				if delete(told, line.ref); !yield(Claim{Payment: line.value}, nil) {
+					return
+				}
 			}
 		}
 	}
@@ -64,6 +86,19 @@ func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 type journalLine struct {
 	kind  byte
 	value []byte
+	ref   money.Ref // zero if the bytes are no payment
+	// recent says that it is from the time that the reader has named. Its expiry can show that too, since the writer's clock may have been behind.
+	recent bool
+}
+
+func (l *journalLine) findRef() {
+	const expiryBytes = 8
+	if l.kind != lineTold {
+		l.ref, _ = new(money.Payment).Decode(l.value)
+	} else if len(l.value) == expiryBytes+len(l.ref.Digest) {
+		l.ref.Expiry = int64(binary.BigEndian.Uint64(l.value))
+		copy(l.ref.Digest[:], l.value[expiryBytes:])
+	}
 }
 
 func journalLines(dir string, since time.Time) iter.Seq2[journalLine, error] {
@@ -96,12 +131,15 @@ func readJournalFile(path string, since time.Time, yield func(journalLine, error
 		line := journalLine{kind: text[0]}
 		digits, encoded, _ := bytes.Cut(bytes.TrimSpace(text[1:]), []byte(" "))
 		at, err := strconv.ParseInt(string(digits), 10, 64)
-		if err == nil && at < since.Unix() {
-			continue
-		} else if err == nil {
+		if line.recent = true; err == nil {
 			line.value, err = base64.StdEncoding.AppendDecode(nil, encoded)
+			line.findRef()
+			line.recent = max(at, line.ref.Expiry) >= since.Unix()
 		}
 		if err != nil || len(line.value) == 0 || line.kind != lineConfirmed && line.kind != lineUnanswered && line.kind != lineTold {
+			if !line.recent {
+				continue
+			}
 			line, err = journalLine{}, fmt.Errorf("%s: line %d: %w", path, number, ErrJournalLine)
 		}
 		if !yield(line, err) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
+
+// syncFiles comes before a node promises anything, since an operator may just have copied its files to this disk.
+func (n *node) syncFiles() error {
+	return storage.SyncTrees(n.DataDir, filepath.Dir(n.Cluster.DataDir(n.Self)), n.Cluster.Path(), n.Cluster.CAPath())
+}
 
 // A meteredDir is a data directory that times the syncs of its files.
 type meteredDir struct {
@@ -72,6 +78,7 @@ func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
 	disk := &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
 	disk.SizeBytes = d.size.Load()
+	disk.SyncSeconds += d.AnchorSyncTime().Seconds() // each follows one of the log's, and so is not counted again
 	if history := d.history.Load(); history != nil {
 		rate, watched := history.Trend()
 		disk.FillsBytesPerDay, disk.WatchedMS = rate, watched.Milliseconds()

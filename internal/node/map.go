@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/ops/admin"
@@ -48,6 +50,31 @@ func (n *node) adopt(m *clustermap.Map) {
 	n.Log.Debug("learned the map", "version", m.Version)
 	nudge(n.mapChanged)
 	nudge(n.unsaved)
+}
+
+// awaitAnyMap asks until the node has a copy. After a change of authority there is none until the map's replicas have caught up.
+func (n *node) awaitAnyMap(ctx context.Context) error {
+	for {
+		if m, _ := n.admin.Latest(ctx); m.Version > 0 {
+			return nil
+		}
+		if !sleep.For(ctx, admin.PollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// askIfCalledOff has a process that a job awaits look for a newer map before it opens a port. If the job was called off, the next one may have its ports.
+func (n *node) askIfCalledOff(ctx context.Context) {
+	if at, awaited := n.Cluster.Map().Arriving()[n.Self]; !awaited || at.Generation != n.credential.Generation {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
+	defer cancel()
+	n.admin.Latest(ctx) // without an answer it starts, since it may hold its replica's vote
+	if _, wanted := n.endpoint(); !wanted {
+		_ = n.saveMap() // or it asks again at its next start
+	}
 }
 
 // askForMap asks for a newer map at a node's peer port.
@@ -135,6 +162,7 @@ type mapRole struct {
 func newMapRole(replica replicaRole, client *admin.Client) mapRole {
 	r := mapRole{replica, &admin.Keeper{Client: client}}
 	r.keeper.Replica, r.keeper.MakeWay = r, func() { r.loop.do(r.Replica().Blame) }
+	r.keeper.Votes = func() bool { return ask(r.loop, r.ReplicaReport).Votes() }
 	r.keeper.RoundTrip = func() time.Duration { return ask(r.loop, r.Replica().RoundTrip) }
 	return r
 }

@@ -28,6 +28,10 @@ import (
 const (
 	scanInterval = 100 * time.Millisecond
 	postTimeout  = 10 * time.Second
+	// A connection of HTTP/2 that has been silent for pingTimeout is tested, and gets as long to answer. So a dead one is closed before a post on it is repeated.
+	pingTimeout = postTimeout / 2
+	// idleTimeout does the same for the connections of HTTP/1, which have no ping, and of which many may die together.
+	idleTimeout = postTimeout
 	// A receipt that is not taken is posted again after a wait that doubles between these.
 	firstWait, longestWait = time.Second, 10 * time.Minute
 	// maxPostsToHost keeps a host that hangs from holding up the others.
@@ -84,16 +88,26 @@ func (s *server) takeReceipt(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, connect.CodeInvalidArgument, "%.200s", err)
 		return
 	}
-	payee, err := s.Store.Wallet(r.PathValue("owner"))
-	if err == nil {
-		_, err = payee.Take(r.Context(), s.Cluster, receipt, wallet.FromPayer(r.Context().Value(callerKey{}).(wallet.Caller).Name))
-	}
-	if err != nil && !errors.Is(err, wallet.ErrReceived) { // the caller is another bank, which must not learn who has an account here
+	if err := s.keep(r.Context(), r.PathValue("owner"), receipt); err != nil { // the caller is another bank, which must not learn who has an account here
 		s.Log.Info("a receipt was not taken", "payment", receipt.Coin.Payment, "error", err)
 		refuse(w, r, connect.CodeUnavailable, "the receipt was not taken")
 		return
 	}
 	fmt.Fprintln(w, "{}")
+}
+
+// keep fails while the owner's wallet is stale. Its bank may yet go back to a later copy, which must then get the receipt too.
+func (s *server) keep(ctx context.Context, owner string, receipt wallet.Receipt) error {
+	payee, err := s.Store.Wallet(owner)
+	if err != nil {
+		return err
+	}
+	_, err = payee.Take(ctx, s.Cluster, receipt, wallet.FromPayer(ctx.Value(callerKey{}).(bearer).Name))
+	if err != nil && !errors.Is(err, wallet.ErrReceived) {
+		return err
+	}
+	balance, err := payee.Balance()
+	return cmp.Or(err, balance.Err())
 }
 
 // A deliverer posts each saved receipt until its host answers with a status from 200 to 299.
@@ -109,6 +123,7 @@ type deliverer struct {
 }
 
 type try struct {
+	address  string
 	failures int
 	next     time.Time // zero while one is under way
 }
@@ -117,8 +132,11 @@ func newDeliverer(o Options) *deliverer {
 	return &deliverer{
 		Options: o, tries: make(map[money.Ref]try), toHost: make(map[string]int),
 		client: &http.Client{ // with no proxy and no redirect, it can reach only the host that it is given
-			Transport: &http.Transport{MaxIdleConnsPerHost: maxPostsToHost, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
-			Timeout:   postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+			Transport: &http.Transport{
+				MaxIdleConnsPerHost: maxPostsToHost, IdleConnTimeout: idleTimeout, ForceAttemptHTTP2: true,
+				HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+			},
+			Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		waiting: prometheus.NewGauge(prometheus.GaugeOpts{Name: "kestrel_wallet_receipts_waiting", Help: "Receipts that their hosts have yet to take."}),
 		posts:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "kestrel_wallet_receipt_posts_total", Help: "Tries to deliver a receipt."}, []string{"host", "taken"}),
@@ -149,7 +167,7 @@ func (d *deliverer) isDue(address string, ref money.Ref) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t, tried := d.tries[ref]
-	return d.Hosts.lists(address) && d.toHost[hostOf(address)] < maxPostsToHost && (!tried || !t.next.IsZero() && time.Now().After(t.next))
+	return d.Hosts.lists(address) && d.toHost[hostOf(address)] < maxPostsToHost && (!tried || !t.next.IsZero() && (time.Now().After(t.next) || t.address != address))
 }
 
 func (d *deliverer) begin(delivery wallet.Delivery) bool {
@@ -159,7 +177,11 @@ func (d *deliverer) begin(delivery wallet.Delivery) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.toHost[hostOf(delivery.URL)]++
-	d.tries[delivery.Receipt.Ref] = try{failures: d.tries[delivery.Receipt.Ref].failures}
+	next := try{address: delivery.URL}
+	if last := d.tries[delivery.Receipt.Ref]; last.address == next.address {
+		next.failures = last.failures
+	}
+	d.tries[delivery.Receipt.Ref] = next
 	return true
 }
 
@@ -173,7 +195,7 @@ func (d *deliverer) end(delivery wallet.Delivery, err error) {
 		return
 	}
 	failures := d.tries[ref].failures
-	if d.tries[ref] = (try{failures + 1, time.Now().Add(timing.Backoff(firstWait, longestWait, failures))}); failures == 3 {
+	if d.tries[ref] = (try{delivery.URL, failures + 1, time.Now().Add(timing.Backoff(firstWait, longestWait, failures))}); failures == 3 {
 		d.Log.Warn("a receipt is not being taken", "host", host, "payment", delivery.Receipt.Coin.Payment, "error", err)
 	}
 }

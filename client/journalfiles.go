@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	journalFileSpan = time.Hour
+	journalPattern  = "payments-*.journal"
+)
+
+// journalFiles writes a journal's directory. Each file has one writer.
+type journalFiles struct {
+	dir      string
+	file     *os.File // nil after a failure, since its last line may be torn
+	openedAt time.Time
+	swept    bool // old files have been removed since this one was opened
+}
+
+// write returns nil once the lines are on disk, in a file that the directory still has.
+func (f *journalFiles) write(lines []byte) error {
+	if f.file == nil || time.Since(f.openedAt) >= journalFileSpan {
+		if err := f.start(); err != nil {
+			return err
+		}
+	}
+	_, err := f.file.Write(lines)
+	if err = cmp.Or(err, f.file.Sync(), f.checkPlace()); err != nil {
+		f.end()
+	}
+	return err
+}
+
+func (f *journalFiles) checkPlace() error {
+	open, err := f.file.Stat()
+	named, missing := os.Stat(f.file.Name())
+	if err := cmp.Or(err, missing); err != nil || os.SameFile(open, named) {
+		return err
+	}
+	return fmt.Errorf("%s has been replaced", f.file.Name())
+}
+
+func (f *journalFiles) start() error {
+	f.end()
+	dir, err := os.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if f.file, err = os.CreateTemp(f.dir, journalPattern); err != nil {
+		return err
+	}
+	f.openedAt, f.swept = time.Now(), false
+	_ = dir.Sync() // which not every system can do
+	return nil
+}
+
+func (f *journalFiles) end() {
+	if f.file == nil {
+		return
+	}
+	info, err := f.file.Stat()
+	if f.file.Close(); err == nil && info.Size() == 0 {
+		os.Remove(f.file.Name())
+	}
+	f.file = nil
+}
+
+// removeOld removes the files that are older than [JournalKept], both by this host's clock and by the cluster's.
+// The expiry of a confirmed payment tells the cluster's time. So neither an outage nor a wrong clock removes anything.
+// A later file must be as old too, and have a confirmation, since the payments that an outage interrupts are confirmed only after it.
+func (f *journalFiles) removeOld(confirmed []byte) {
+	if f.swept {
+		return
+	}
+	now, err := new(money.Payment).Decode(confirmed)
+	if err != nil {
+		return
+	}
+	f.swept = true
+	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
+	old, resumed := map[string]fs.FileInfo{}, time.Time{}
+	for _, name := range names {
+		path := filepath.Join(f.dir, name)
+		info, err := os.Stat(path)
+		if err != nil || time.Since(info.ModTime()) <= JournalKept {
+			continue
+		}
+		first, err := firstConfirmed(path)
+		if err != nil || time.Unix(now.Expiry, 0).Sub(first) <= JournalKept+journalFileSpan {
+			continue
+		}
+		if old[path] = info; !first.IsZero() && info.ModTime().After(resumed) {
+			resumed = info.ModTime()
+		}
+	}
+	for path, info := range old {
+		if info.Size() == 0 || resumed.Sub(info.ModTime()) > journalFileSpan {
+			os.Remove(path) // it only takes room
+		}
+	}
+}
+
+// firstConfirmed returns the expiry of a file's first confirmed payment, if it has any.
+func firstConfirmed(path string) (expiry time.Time, unread error) {
+	readJournalFile(path, time.Time{}, func(line journalLine, err error) bool {
+		if err == nil && line.kind != lineUnanswered {
+			expiry = time.Unix(line.ref.Expiry, 0)
+		} else if !errors.Is(err, ErrJournalLine) {
+			unread = err
+		}
+		return expiry.IsZero()
+	})
+	return expiry, unread
+}
