@@ -26,7 +26,7 @@ func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, e
 			return saved{}, fmt.Errorf("this wallet has no pending transfer or redeem %s", id)
 		}
 		for _, rival := range a.rivals(target) {
-			if resumed = rival.pending() && rival.Cancels != nil && *rival.Cancels == target.Ref; resumed {
+			if resumed = rival.cancels(target) && !hasLapsed(rival.Reason); resumed {
 				return rival, nil
 			}
 		}
@@ -34,7 +34,7 @@ func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, e
 		a.addRival(&s, target)
 		return s, a.mayPay()
 	})
-	switch lapsed := back.Result.Reason == api.Reason_REASON_EXPIRED || back.Result.Reason == api.Reason_REASON_LOST_IN_RESTORE; {
+	switch lapsed := hasLapsed(back.Result.Reason); {
 	case errors.Is(err, ErrUnsigned):
 		return back, err
 	case err != nil:
@@ -48,6 +48,27 @@ func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, e
 	}
 	p, err := w.resume(ctx, c, target.Ref)
 	return p, onlyPending(err)
+}
+
+func (s saved) cancels(target saved) bool { return s.Cancels != nil && *s.Cancels == target.Ref }
+
+// hasLapsed is true of a rejection that says nothing of the payment's coins.
+func hasLapsed(r api.Reason) bool {
+	return r == api.Reason_REASON_EXPIRED || r == api.Reason_REASON_LOST_IN_RESTORE
+}
+
+// resumeOrCancel is [Wallet.resume], but goes on cancelling an order that its owner has begun to cancel.
+func (w *Wallet) resumeOrCancel(ctx context.Context, c Cluster, ref money.Ref) (Payment, error) {
+	cancelled, err := read(w, func(a account) bool {
+		s, _ := a.payment(ref)
+		return s.Order != nil && a.mayPay() == nil && slices.ContainsFunc(a.rivals(s), func(r saved) bool { return r.cancels(s) })
+	})
+	if err != nil {
+		return Payment{}, err
+	} else if cancelled {
+		return w.Cancel(ctx, c, ref.ID(w.store.genesis.Network))
+	}
+	return w.resume(ctx, c, ref)
 }
 
 // handOn keeps the coins of a payment that has ended unconfirmed in the balance, as reserved, while its cancellation is pending.

@@ -53,9 +53,11 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 	p, _ := draft(c.Info(), false)
 	var first saved
 	var repeated, doubted bool
+	var taken takenToken
 	err := w.view(func(a account) (err error) {
 		first, repeated, err = a.earlierSpend(p)
 		doubted = a.mayLackAnything()
+		load(a.tx, a.key(tokenTable, coinName(t.receipt.Coin)), &taken)
 		return err
 	})
 	if err != nil {
@@ -67,7 +69,12 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 			return sent, maybePaid(onlyPending(err))
 		}
 	}
-	_, absent, unclear := lookUp(ctx, c, t.receipt.Coin)
+	var absent []money.Coin
+	var unclear error
+	// A merchant that has taken the token has seen its coin, and so can save a capture even in an outage.
+	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || taken.Token != t.String() {
+		_, absent, unclear = lookUp(ctx, c, t.receipt.Coin)
+	}
 	p, refusal := draft(c.Info(), len(absent) > 0)
 	sent, err := w.send(ctx, c, func(a account) (_ saved, err error) {
 		if first, repeated, err = a.earlierSpend(p); err != nil || repeated {

@@ -242,6 +242,9 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 		return nil, err
 	}
 	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs))
+	if in.GiveUp {
+		options = append(options, GiveUp())
+	}
 	if in.DryRun {
 		options = append(options, DryRun())
 	}

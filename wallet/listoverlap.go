@@ -123,7 +123,7 @@ func (r *listRun) suspects(a account, keys []string) []string {
 // checkListIsNew is for a list whose key has no row.
 func (r *listRun) checkListIsNew(a account) error {
 	if other, shared := a.firstToShare(r.suspects(a, a.unfinishedLists()), r.batches); other != "" {
-		return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: run that again as it was, and then pay only what is still owed. To pay them a second time now, give them other references", ErrConflict, shared, other)
+		return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up", ErrConflict, shared, other)
 	}
 	if !r.key.namesContents() {
 		return nil
@@ -159,9 +159,34 @@ func (r *listRun) checkNotTakenOver(a account, own keyUse, unpaid []*batch) erro
 		later = r.suspects(a, later)
 	}
 	if other, shared := a.firstToShare(later, unpaid); other != "" {
+		r.recordOthers(a, later, unpaid)
 		return fmt.Errorf("%w: the later list %q has paid %d of the lines that this one had left, so this one pays no more: pay whatever is still owed as a new list, under a new key", ErrConflict, other, shared)
 	}
 	return nil
+}
+
+// recordOthers gives the unpaid lines the results that some other lists have for them. Each payment of a line counts once.
+func (r *listRun) recordOthers(a account, keys []string, unpaid []*batch) {
+	left := map[Payee][]int{}
+	for _, b := range unpaid {
+		for i, payee := range b.payees {
+			left[payee] = append(left[payee], b.places[i])
+		}
+	}
+	for _, key := range keys {
+		for _, s := range a.paymentsOfList(key) {
+			receipts := s.decode().Receipts()
+			for i, payee := range payeesOf(s) {
+				if places := left[payee]; len(places) > 0 && s.mayHavePaid() {
+					result := PayeeResult{Reason: s.Reason, Repeated: true, OtherList: key}
+					if s.confirmed() {
+						result.Receipt = receipts[i]
+					}
+					r.results[places[0]], left[payee] = result, places[1:]
+				}
+			}
+		}
+	}
 }
 
 // recoverLists makes the row of the lists agree with their keys' rows.

@@ -138,7 +138,7 @@ func payeesFrom(messages []*walletapi.Payee) (payees []Payee, _ error) {
 }
 
 func resultMessage(r PayeeResult) *walletapi.PayeeResult {
-	m := &walletapi.PayeeResult{State: stateOf(r.Reason), Repeated: r.Repeated, Reason: int32(r.Reason)}
+	m := &walletapi.PayeeResult{State: stateOf(r.Reason), Repeated: r.Repeated, Reason: int32(r.Reason), OtherList: r.OtherList}
 	if r.Receipt != (Receipt{}) {
 		m.Receipt = r.Receipt.String()
 	} else if r.Unsigned != nil {
@@ -158,7 +158,7 @@ func firstUnsigned(results []PayeeResult) Payment {
 
 func resultFrom(m *walletapi.PayeeResult) PayeeResult {
 	receipt, _ := ParseReceipt(m.Receipt)
-	return PayeeResult{Reason: api.Reason(m.Reason), Receipt: receipt, Repeated: m.Repeated}
+	return PayeeResult{Reason: api.Reason(m.Reason), Receipt: receipt, Repeated: m.Repeated, OtherList: m.OtherList}
 }
 
 func lineMessage(l Line) *walletapi.Line {

@@ -43,12 +43,18 @@ type PayeeResult struct {
 	Receipt Receipt // if that is confirmed
 	// Repeated says that an earlier call made the payment.
 	Repeated bool
+	// OtherList is the key of a later list, if the payment is that list's.
+	OtherList string
 	// Unsigned is the line's payment, if that waits for the owner's device. Through a [Remote], only the error names it.
 	Unsigned *Payment
 }
 
 // DryRun makes [Wallet.PayList] check everything and say what is paid already, but save and pay nothing.
 func DryRun() PayOption { return func(o *payOptions) { o.dryRun = true } }
+
+// GiveUp makes [Wallet.PayList] end an unfinished list, so that it holds up no other. It begins no
+// payment, then or later, and gives [ErrConflict] with its results if any line is unpaid.
+func GiveUp() PayOption { return func(o *payOptions) { o.giveUp = true } }
 
 // WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat, and no list can have it as its key afterwards.
 func WithAlias(key string) PayOption { return func(o *payOptions) { o.alias = key } }
@@ -244,7 +250,10 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	} else if err != nil {
 		return nil, err
 	}
-	return results, cmp.Or(w.payBatches(ctx, c, run.open, results), run.ended)
+	if err = w.payBatches(ctx, c, run.open, results); run.doubted {
+		err = mark(err, ErrMaybePaid)
+	}
+	return results, cmp.Or(err, run.ended)
 }
 
 // awaitListTurn lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
@@ -298,6 +307,7 @@ type listRun struct {
 	unpayable error // why no new list may have these payees
 
 	knownNew bool
+	doubted  bool     // the wallet may lack some of the list's payments
 	open     []*batch // those to pay or to finish
 	ended    error    // why others stay unpaid
 }
@@ -307,6 +317,8 @@ func (r *listRun) begin(a account, c Cluster) error {
 	use, used, err := r.checkKey(a, c)
 	if r.knownNew, r.open, r.ended = err == nil && !used, nil, nil; err != nil {
 		return err
+	} else if !used && r.options.giveUp {
+		return notFound(fmt.Errorf("no list has been begun under the key %q", r.key.Name))
 	} else if !used && r.unpayable != nil {
 		return r.unpayable
 	}
@@ -325,7 +337,12 @@ func (r *listRun) begin(a account, c Cluster) error {
 			r.open = append(r.open, b)
 		}
 	}
+	if r.options.giveUp && !use.GivenUp {
+		use.GivenUp = true
+		save(a.tx, a.key(keyTable, []byte(r.key.Name)), use)
+	}
 	if used {
+		r.doubted = a.history(c.Info()).mayLackSince(use.Began)
 		if r.ended = r.checkMayGoOn(a, c, use, unpaid); r.ended != nil {
 			return nil
 		}
@@ -372,6 +389,9 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 		refusal = r.checkNotTakenOver(a, use, unpaid)
 		for _, b := range unpaid {
 			refusal = cmp.Or(refusal, b.checkUnpaid(a, c))
+		}
+		if use.GivenUp && (refusal == nil || refusal == errListLost) {
+			refusal = fmt.Errorf("%w: this list has been given up, and holds up no other", ErrConflict)
 		}
 		if refusal == errListLost && len(unpaid) < len(r.batches) { // a plain refusal would say that no line is paid
 			return fmt.Errorf("%w: %w", ErrConflict, refusal)

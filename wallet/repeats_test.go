@@ -1,7 +1,9 @@
 package wallet_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -314,4 +316,61 @@ func TestAReclaimThatIsTooOldToSayStillFindsTheRest(t *testing.T) {
 	wantError(t, errorOf(payer.Reclaim(t.Context(), l, token, 44)), "nothing is left")
 	payer.Reclaim(t.Context(), l, token, 45)
 	wantBooks(t, payer, 55, "minted reserved received")
+}
+
+func TestAListShowsWhatALaterOneHasPaidOfIt(t *testing.T) {
+	l, ctx, line := newLedger(), t.Context(), wallet.Payee{To: stranger, Amount: 10}
+	w, file := funded(t, l, 100), wallet.AlsoKnownAs("wages.csv")
+	l.before = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, []wallet.Payee{line, line}, wages, file)), wallet.ErrPending)
+	l.before, l.elapsed = nil, time.Hour
+	check(w.Resume(ctx, l))
+	later := must(w.PayList(ctx, l, []wallet.Payee{line}, wallet.WithKey("later")))
+	r, err := w.PayList(ctx, l, []wallet.Payee{line, line}, wages, file)
+	if wantErrorIs(t, err, wallet.ErrConflict); r[0].Receipt != later[0].Receipt || r[0].OtherList != "later" || r[1].Reason != api.Reason_REASON_EXPIRED {
+		t.Errorf("the results are %+v", r)
+	}
+}
+
+func TestAListThatIsGivenUpPaysNoMoreAndHoldsUpNoOther(t *testing.T) {
+	l, ctx, list := newLedger(), t.Context(), slices.Repeat([]wallet.Payee{{To: stranger, Amount: 1}}, 2000)
+	w := funded(t, l, 5000)
+	l.after = func() error { l.before = away; return nil }
+	wantError(t, errorOf(w.PayList(ctx, l, list, wages, wallet.GiveUp())), "no list has been begun")
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wages)), wallet.ErrPending)
+	l.before, l.after, l.elapsed = nil, nil, time.Hour
+	check(w.Resume(ctx, l))
+	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("next month"))), "--give-up")
+	wantError(t, errorOf(w.PayList(ctx, l, list, wages, wallet.GiveUp())), "given up")
+	wantError(t, errorOf(w.PayList(ctx, l, list, wages)), "given up")
+	must(w.PayList(ctx, l, list, wallet.WithKey("next month")))
+	wantSpendable(t, w, 2000)
+}
+
+// A silentLedger answers no question about coins.
+type silentLedger struct{ *upgraded }
+
+func (silentLedger) Coins(context.Context, ...money.Coin) ([]api.CoinState, error) {
+	return nil, errLost
+}
+
+func TestACaptureOfATakenTokenIsSavedInAnOutage(t *testing.T) {
+	l, _, merchant, token := reserved(t)
+	must(merchant.TakeToken(t.Context(), l, token, time.Now().Add(time.Minute)))
+	l.before = away
+	wantErrorIs(t, errorOf(merchant.Capture(t.Context(), silentLedger{l}, token, 45)), wallet.ErrPending)
+	l.before = nil
+	check(merchant.Resume(t.Context(), l))
+	wantBooks(t, merchant, 45, "captured")
+}
+
+func TestResumingGoesOnCancellingARedeem(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 100)
+	l.before = away
+	pending, _ := w.Submit(ctx, l, signed(must(w.PrepareRedeem(ctx, l, 40, time.Hour))))
+	wantErrorIs(t, errorOf(w.Cancel(ctx, l, pending.ID())), wallet.ErrPending)
+	l.before, l.elapsed = nil, 2*window
+	check(w.Resume(ctx, l))
+	wantBooks(t, w, 100, "minted")
 }

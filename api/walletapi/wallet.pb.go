@@ -654,11 +654,13 @@ func (x *Payee) GetReference() string {
 }
 
 type PayeeResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         State                  `protobuf:"varint,1,opt,name=state,proto3,enum=kestrel.wallet.v1.State" json:"state,omitempty"`
-	Receipt       string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Repeated      bool                   `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	Reason        int32                  `protobuf:"varint,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	State    State                  `protobuf:"varint,1,opt,name=state,proto3,enum=kestrel.wallet.v1.State" json:"state,omitempty"`
+	Receipt  string                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Repeated bool                   `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Reason   int32                  `protobuf:"varint,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The key of a later list that has paid this line, or may have. The other fields are then of that list's payment.
+	OtherList     string `protobuf:"bytes,5,opt,name=other_list,json=otherList,proto3" json:"other_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *PayeeResult) GetReason() int32 {
 		return x.Reason
 	}
 	return 0
+}
+
+func (x *PayeeResult) GetOtherList() string {
+	if x != nil {
+		return x.OtherList
+	}
+	return ""
 }
 
 type Line struct {
@@ -1913,7 +1922,9 @@ type PayListRequest struct {
 	// A second key, which is refused if it belongs to anything else.
 	Alias string `protobuf:"bytes,6,opt,name=alias,proto3" json:"alias,omitempty"`
 	// A name that many lists may have, such as that of their file. No other list can have it as its alias afterwards.
-	KnownAs       string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
+	KnownAs string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
+	// End an unfinished list. This call and all later ones begin no payment for it, and give already_exists if a line is unpaid.
+	GiveUp        bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +2006,13 @@ func (x *PayListRequest) GetKnownAs() string {
 		return x.KnownAs
 	}
 	return ""
+}
+
+func (x *PayListRequest) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
 }
 
 type PayListResponse struct {
@@ -4623,12 +4641,14 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x05Payee\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\tR\treference\"\x8b\x01\n" +
+	"\treference\x18\x03 \x01(\tR\treference\"\xaa\x01\n" +
 	"\vPayeeResult\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.kestrel.wallet.v1.StateR\x05state\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x1a\n" +
 	"\brepeated\x18\x03 \x01(\bR\brepeated\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\x05R\x06reason\"\xce\x02\n" +
+	"\x06reason\x18\x04 \x01(\x05R\x06reason\x12\x1d\n" +
+	"\n" +
+	"other_list\x18\x05 \x01(\tR\totherList\"\xce\x02\n" +
 	"\x04Line\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12.\n" +
@@ -4718,7 +4738,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xeb\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x84\x02\n" +
 	"\x0ePayListRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
@@ -4726,7 +4746,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x06payees\x18\x04 \x03(\v2\x18.kestrel.wallet.v1.PayeeR\x06payees\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x19\n" +
-	"\bknown_as\x18\a \x01(\tR\aknownAs\"\x81\x01\n" +
+	"\bknown_as\x18\a \x01(\tR\aknownAs\x12\x17\n" +
+	"\agive_up\x18\b \x01(\bR\x06giveUp\"\x81\x01\n" +
 	"\x0fPayListResponse\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\x124\n" +
 	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"@\n" +

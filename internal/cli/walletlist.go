@@ -82,6 +82,8 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
+	// This ends a list whose rest has been paid otherwise. It is off because it leaves lines unpaid. See journal/bugs/819-unfinished-list-holds-up-others.md.
+	giveUp := cmd.Flags().Bool("give-up", false, "pay no more of an unfinished list, now or later, so that it holds up no other")
 	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")
 	var list paylist.List
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
@@ -101,6 +103,9 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 		}
 		if *dryRun {
 			options = append(options, wallet.DryRun())
+		}
+		if *giveUp {
+			options = append(options, wallet.GiveUp())
 		}
 		stop := showListProgress(ctx, cmd, p.wallet, key, len(list.Payees))
 		results, err := p.wallet.PayList(ctx, p.cluster, list.Payees, options...)
@@ -175,6 +180,9 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 			}
 		case r.Reason != 0 && !result.Final(), mayHaveForgotten:
 			outcome = "not yet known"
+		}
+		if r.OtherList != "" {
+			outcome += ", by a later list"
 		}
 		b.rows = append(b.rows, []any{list.Lines[i], p.To, p.Amount, keptAsText(p.Reference), outcome, receipt})
 	}

@@ -93,6 +93,8 @@ func (p payer) report(payment wallet.Payment, err error) error {
 	case payment.Result.Confirmed():
 	case errors.Is(err, wallet.ErrUnsigned):
 		err = fmt.Errorf("%w\nBefore %s, run: kestrel wallet sign %s SIGNATURE%s", err, time.Unix(payment.Expiry, 0).UTC().Format(time.RFC3339), payment.ID(), p.flags)
+	case errors.Is(err, wallet.ErrPending) && payment.Inputs == nil:
+		err = fmt.Errorf("%w\nDo not pay again yet: run kestrel wallet status%s, and repeat this command only if that lacks the payment", err, p.flags)
 	case errors.Is(err, wallet.ErrPending):
 		err = fmt.Errorf("%w\nDo not pay again: run kestrel wallet status%s to finish this one", err, p.flags)
 	case err != nil:

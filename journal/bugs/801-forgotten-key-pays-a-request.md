@@ -21,3 +21,7 @@ Every key is checked, by `history`. `Refund` has `keyMade`, and the commands pas
 ## Cost
 
 After a loss of history, keys of requests and refunds need dates too.
+
+## The attack on the fix
+
+A caller of the last release cannot date a refund, so it can make none once its wallet has lost history. We kept that, since an unknown key must not pay undated. The changelog has the step.

@@ -25,3 +25,7 @@ Next month's list needs a key. Two files that share a line cannot be unfinished 
 ## A failed attempt
 
 At first one shared line was enough for any two lists. `TestKilledServiceEndsWithExactBooks` then failed: a bank's program has many lists under way, and one that shared a line by chance could never finish.
+
+## The attack on the fix
+
+It found [818](818-old-key-unpays-the-outcomes.md) and [819](819-unfinished-list-holds-up-others.md). Two lists that both waited for coins also paid their shared lines twice, which the turns of [815](815-list-is-half-paid.md) prevent.

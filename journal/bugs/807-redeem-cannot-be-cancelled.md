@@ -21,3 +21,7 @@ It spends only coins with a value. A cancellation that has expired no longer lea
 ## Cost
 
 None.
+
+## The attack on the fix
+
+A reader saw that `wallet status` still sent a redeem that had been cancelled in an outage. It now goes on cancelling: see `TestResumingGoesOnCancellingARedeem`.

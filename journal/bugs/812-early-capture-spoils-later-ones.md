@@ -20,4 +20,8 @@ A capture or a release looks the reserved coin up first, and is refused if that 
 
 ## Cost
 
-One more question for each capture. One that is begun in an outage is not saved, so its caller must repeat it.
+One more question for a token that was not taken. Its capture is not saved in an outage, so its caller must repeat it.
+
+## The attack on the fix
+
+At first every capture asked. In an outage none was saved, while the command said that `wallet status` would finish it. A token that has been taken now needs no question: see `TestACaptureOfATakenTokenIsSavedInAnOutage`.
