@@ -25,7 +25,11 @@ func (w *Wallet) Capture(ctx context.Context, c Cluster, t Token, amount uint64)
 		return Payment{}, invalid(fmt.Errorf("only %d is reserved", t.Amount()))
 	}
 	p, err := w.spendReserved(ctx, c, t, func(info client.Info, gone bool) (money.Payment, error) {
-		p := t.capture(info.Network, amount, t.captureExpiry(info, info.Expiry()))
+		latest := info.Expiry()
+		if w.hasDevice() { // which is promised that long to sign
+			latest += captureStep(info) - 1
+		}
+		p := t.capture(info.Network, amount, t.captureExpiry(info, latest))
 		if clusterTime(info).Unix() > p.Expiry {
 			return p, fmt.Errorf("the reservation ended at %s, so only its payer can take the money", t.Until().Format(time.RFC3339))
 		} else if gone { // it may be yet to come, and the cluster would reject this very capture for good
@@ -49,9 +53,11 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 	p, _ := draft(c.Info(), false)
 	var first saved
 	var repeated, doubted bool
+	var taken takenToken
 	err := w.view(func(a account) (err error) {
 		first, repeated, err = a.earlierSpend(p)
 		doubted = a.mayLackAnything()
+		load(a.tx, a.key(tokenTable, coinName(t.receipt.Coin)), &taken)
 		return err
 	})
 	if err != nil {
@@ -63,7 +69,12 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 			return sent, maybePaid(onlyPending(err))
 		}
 	}
-	_, absent, unclear := lookUp(ctx, c, t.receipt.Coin)
+	var absent []money.Coin
+	var unclear error
+	// A merchant that has taken the token has seen its coin, and so can save a capture even in an outage.
+	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || taken.Token != t.String() {
+		_, absent, unclear = lookUp(ctx, c, t.receipt.Coin)
+	}
 	p, refusal := draft(c.Info(), len(absent) > 0)
 	sent, err := w.send(ctx, c, func(a account) (_ saved, err error) {
 		if first, repeated, err = a.earlierSpend(p); err != nil || repeated {

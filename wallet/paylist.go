@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 )
@@ -41,12 +43,18 @@ type PayeeResult struct {
 	Receipt Receipt // if that is confirmed
 	// Repeated says that an earlier call made the payment.
 	Repeated bool
+	// OtherList is the key of a later list, if the payment is that list's.
+	OtherList string
 	// Unsigned is the line's payment, if that waits for the owner's device. Through a [Remote], only the error names it.
 	Unsigned *Payment
 }
 
 // DryRun makes [Wallet.PayList] check everything and say what is paid already, but save and pay nothing.
 func DryRun() PayOption { return func(o *payOptions) { o.dryRun = true } }
+
+// GiveUp makes [Wallet.PayList] end an unfinished list, so that it holds up no other. It begins no
+// payment, then or later, and gives [ErrConflict] with its results if any line is unpaid.
+func GiveUp() PayOption { return func(o *payOptions) { o.giveUp = true } }
 
 // WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat, and no list can have it as its key afterwards.
 func WithAlias(key string) PayOption { return func(o *payOptions) { o.alias = key } }
@@ -205,7 +213,7 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid],
 // until a restore of the cluster has lost some of its lines, or a later list has paid some that it had left. Then it pays no more.
 //
-// A new list gives [ErrConflict] if one that is unfinished has paid any of the same lines.
+// A new list gives [ErrConflict] if the same list is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error) {
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
@@ -219,6 +227,13 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	}
 	if err := w.checkNetwork(c); err != nil {
 		return nil, maybePaid(err)
+	}
+	if !o.dryRun {
+		done, err := w.awaitListTurn(ctx)
+		if err != nil {
+			return nil, maybePaid(err)
+		}
+		defer done()
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
 	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: checkNotSuccessor(payees, c.Info())}
@@ -235,7 +250,17 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	} else if err != nil {
 		return nil, err
 	}
-	return results, cmp.Or(w.payBatches(ctx, c, run.open, results), run.ended)
+	if err = w.payBatches(ctx, c, run.open, results); run.doubted {
+		err = mark(err, ErrMaybePaid)
+	}
+	return results, cmp.Or(err, run.ended)
+}
+
+// awaitListTurn lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
+func (w *Wallet) awaitListTurn(ctx context.Context) (done func(), _ error) {
+	stored, _ := w.store.listTurns.LoadOrStore(w.name, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
 }
 
 func (w *Wallet) payBatches(ctx context.Context, c Cluster, batches []*batch, results []PayeeResult) error {
@@ -282,6 +307,7 @@ type listRun struct {
 	unpayable error // why no new list may have these payees
 
 	knownNew bool
+	doubted  bool     // the wallet may lack some of the list's payments
 	open     []*batch // those to pay or to finish
 	ended    error    // why others stay unpaid
 }
@@ -291,6 +317,8 @@ func (r *listRun) begin(a account, c Cluster) error {
 	use, used, err := r.checkKey(a, c)
 	if r.knownNew, r.open, r.ended = err == nil && !used, nil, nil; err != nil {
 		return err
+	} else if !used && r.options.giveUp {
+		return notFound(fmt.Errorf("no list has been begun under the key %q", r.key.Name))
 	} else if !used && r.unpayable != nil {
 		return r.unpayable
 	}
@@ -309,7 +337,12 @@ func (r *listRun) begin(a account, c Cluster) error {
 			r.open = append(r.open, b)
 		}
 	}
+	if r.options.giveUp && !use.GivenUp {
+		use.GivenUp = true
+		save(a.tx, a.key(keyTable, []byte(r.key.Name)), use)
+	}
 	if used {
+		r.doubted = a.history(c.Info()).mayLackSince(use.Began)
 		if r.ended = r.checkMayGoOn(a, c, use, unpaid); r.ended != nil {
 			return nil
 		}
@@ -341,7 +374,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), a.checkListIsNew(r.key, r.batches))
+		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), r.checkListIsNew(a))
 	}
 	return use, used, err
 }
@@ -353,9 +386,12 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 		if err := a.mayPay(); err != nil {
 			return maybePaid(err)
 		}
-		refusal = a.checkNotTakenOver(use, unpaid)
+		refusal = r.checkNotTakenOver(a, use, unpaid)
 		for _, b := range unpaid {
 			refusal = cmp.Or(refusal, b.checkUnpaid(a, c))
+		}
+		if use.GivenUp && (refusal == nil || refusal == errListLost) {
+			refusal = fmt.Errorf("%w: this list has been given up, and holds up no other", ErrConflict)
 		}
 		if refusal == errListLost && len(unpaid) < len(r.batches) { // a plain refusal would say that no line is paid
 			return fmt.Errorf("%w: %w", ErrConflict, refusal)
