@@ -22,8 +22,9 @@ So is a long line in which a later number could be the amount. Refusing every su
 ## Cost
 
 A sound list that can be read both ways needs quotes.
-One case is left. If every line has one cell for each heading, and the next column has nothing but whole numbers, then `ADDRESS,1,250` pays 1 with the reference 250. A sound list has the same bytes.
+One case is left. If every line has one cell for each heading, and the next column has nothing but numbers of the same form, then `ADDRESS,1,250` pays 1 with the reference 250. A sound list has the same bytes.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A tester got nine more lists past our first form. One number among the references excused every line, and an amount with a currency, a space or odd groups was not taken for one.
+Now only a column of like numbers excuses a line, and a line that is longer than another is refused if any short number follows its amount. The test is `TestNoOtherLineAndNoSpellingExcusesASplitAmount`.

@@ -16,8 +16,10 @@ var (
 
 	isNumber    = regexp.MustCompile(`^\d[\d.,'’\pZ]*$`).MatchString
 	endsInDigit = regexp.MustCompile(`\d$`).MatchString
-	// endsAnAmount is true of what often follows an amount's comma, and is seldom a cell of its own.
-	endsAnAmount = regexp.MustCompile(`^00+$|\.`).MatchString
+	isZeros     = regexp.MustCompile(`^00+$`).MatchString
+	// These are what can stand before and after a comma in an amount, as people type one. A dash or a currency may follow it.
+	startOfAmount = regexp.MustCompile(`^\d+([.'’\pZ]\d{3})*$`)
+	restOfAmount  = regexp.MustCompile(`^(\d{1,3}(?:\.\d+)?)[-–./]*\pZ*(?:\p{Sc}|\pL{1,4}\.?)?$`)
 )
 
 // checkQuotes fails if a row's quote marks enclose another payee's line, or are two ditto marks.
@@ -52,7 +54,7 @@ type shape struct {
 	// digitsBefore says that some cell before an amount ends in a digit.
 	digitsBefore bool
 	// These say what follows the amounts, where it cannot be a part of them.
-	numbersAfter, wordsAfter bool
+	wordsAfter, numbersAfter, decimalsAfter bool
 }
 
 func (l layout) shapeOf(rows []row, format Format) (s shape) {
@@ -63,43 +65,41 @@ func (l layout) shapeOf(rows []row, format Format) (s shape) {
 		s.digitsBefore = s.digitsBefore || l.amount-1 != l.address && endsInDigit(r.cell(l.amount-1))
 		if next := r.cell(l.amount + 1); !isNumber(next) {
 			s.wordsAfter = s.wordsAfter || next != ""
-		} else if !s.numbersAfter {
-			s.numbersAfter = l.joinedAmount(r, format) == ""
+		} else if _, wellFormed := l.mayBeSplit(r, format); !wellFormed {
+			s.numbersAfter, s.decimalsAfter = true, s.decimalsAfter || strings.Count(next, ".") == 1
 		}
 	}
 	return s
 }
 
-// joinedAmount returns a row's amount with the cell after it, if the two are written just as one amount would be.
-func (l layout) joinedAmount(r row, format Format) string {
-	joined := r.cell(l.amount) + l.delimiter + r.cell(l.amount+1)
-	if !strings.Contains(r.text, joined) {
-		return ""
+// mayBeSplit reports whether a row's amount and the cell after it could be one amount, and whether that would be one which the format allows.
+func (l layout) mayBeSplit(r row, format Format) (may, wellFormed bool) {
+	amount, next := r.cell(l.amount), r.cell(l.amount+1)
+	rest := restOfAmount.FindStringSubmatch(next)
+	if l.delimiter != "," || rest == nil || !startOfAmount.MatchString(amount) {
+		return false, false
 	}
-	decimals := format.Decimals
-	if len(r.cells) > len(l.headings.cells) {
-		decimals = max(decimals, 2) // its writer may have forgotten --decimals too
+	// A writer who puts a space after every delimiter puts none within an amount.
+	if !strings.Contains(r.text, amount+","+next) && (!strings.Contains(r.text, amount+", "+next) || strings.Contains(l.headings.text, ", ")) {
+		return false, false
 	}
-	for mark, form := range amountForms {
-		m := form.FindStringSubmatch(groupMarks.Replace(joined))
-		if m != nil && format.allows(mark) && (mark != l.delimiter || len(m[2]) <= decimals) {
-			return joined
-		}
-	}
-	return ""
+	thousands := format.allows(".") && amountForms["."].MatchString(amount+","+rest[1])
+	return true, thousands || format.allows(",") && len(rest[1]) <= format.Decimals
 }
 
 // checkDelimiters fails if a delimiter that was meant as text may have split a row's amount, or pushed it into a later column.
-// A table whose rows are all full, with a column of numbers after its amounts, is taken as it stands.
+// A table whose rows are all full, with a column of like numbers after its amounts, is taken as it stands.
 func (l layout) checkDelimiters(r row, s shape, format Format) error {
 	doubt := func(other string) error {
 		return fmt.Errorf("its amount may be %.40q or %.40q: put quotes around the amount, and around any cell that has %q in it, and give every line one cell for each heading", r.cell(l.amount), other, l.delimiter)
 	}
 	overOthers, overHeadings := len(r.cells)-s.fewestCells, len(r.cells)-len(l.headings.cells)
-	if joined := l.joinedAmount(r, format); joined != "" {
-		outOfPlace := overHeadings != 0 || l.headings.cell(l.amount+1) == "" || s.wordsAfter || endsAnAmount(r.cell(l.amount+1))
-		if overOthers > 0 || outOfPlace && !s.numbersAfter {
-			return doubt(joined)
+	if may, wellFormed := l.mayBeSplit(r, format); may {
+		next := r.cell(l.amount + 1)
+		tooLong := overOthers > 0 || (overHeadings > 0 || l.headings.cell(l.amount+1) == "") && !s.numbersAfter
+		unlikeItsColumn := s.wordsAfter || isZeros(next) || strings.Contains(next, ".") && !s.decimalsAfter
+		if tooLong || wellFormed && (unlikeItsColumn || overHeadings < 0) {
+			return doubt(r.cell(l.amount) + "," + next)
 		}
 	}
 	// A split before the address would have moved that too.

@@ -69,6 +69,8 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,amount,reference\nANN,500,May,,\nBOB,7\n",
 		"address,amount,reference\nANN,500,\"101\"\nBOB,7\n",
 		"address, amount, reference\nANN, 500, 101\nBOB, 7\n",
+		"address,amount,reference\nANN,500,13th salary\nBOB,7\n",
+		"address,amount,reference\nANN,500,31.01.2027\nBOB,7\n",
 		"address,amount,reference\nANN,500.00,101\nBOB,7.00\n",
 		"address;amount;reference\nANN;500;101\nBOB;7\n",
 		"address,amount,gross\nANN,500,620.50\nBOB,7,8.25\n",
@@ -81,4 +83,18 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 			t.Errorf("%q pays %d: %v", text, list.Total, err)
 		}
 	}
+}
+
+func TestNoOtherLineAndNoSpellingExcusesASplitAmount(t *testing.T) {
+	causes := map[string]string{}
+	for _, amount := range []string{"1,250.00", "1, 250.00", "1,250.00 EUR", "1,250.-", "12,50 €", "2,000", "1,25,000.00"} {
+		for _, above := range []string{"ANN,900,4711\nANN,8,4712", "ANN,900,May\nANN,8,4711", "ANN,900,31.01.2027\nANN,8,", "ANN,900\nANN,8"} {
+			for _, headings := range []string{"address,amount,reference", "address,amount,reference,note"} {
+				causes[headings+"\n"+above+"\nBOB,"+amount] = "line 4: "
+				causes[headings+"\n"+above+"\nBOB,"+amount+","] = "line 4: "
+			}
+		}
+	}
+	causes["address,amount,reference\nANN,900,May\nANN,8,4711\nBOB,1,250"] = "line 4: "
+	wantRefusals(t, causes)
 }
