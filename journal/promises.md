@@ -306,7 +306,7 @@ These are the promises that are broken, and why.
 
 | promises | cause | test |
 |---|---|---|
-| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r146). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). It is [a limit](../README.md#limits), but the frozen promises do not except it. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
+| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r146). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). It is [a limit](../README.md#known-issues), but the frozen promises do not except it. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
 | P2, P13 | A block-level clone in a partition, which is a limit too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
 | P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97, r157), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
 | P7, P19 | [Bug 200](bugs/200-three-copies-of-one-state.md): with one checkpoint left among three running replicas, [a shard settled nothing for 40 s](#what-the-latest-check-left-open) (r124). | `TestThreeSitesHaveAWitnessThoughTwoHaveCopiedTheThird` |
