@@ -24,4 +24,4 @@ Such a list needs a heading changed.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader found that `Value (EUR)` and `Sum (EUR)` were not taken for rivals. Any heading with such a word now is, unless it is a date's.

@@ -76,8 +76,8 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) })
 }
 
-func lettersOf(heading string) string {
-	return strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+func wordsOf(heading string) []string {
+	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
 func rowsOf(text string, delimiter rune) (rows []row, _ error) {
@@ -106,7 +106,7 @@ func rowsOf(text string, delimiter rune) (rows []row, _ error) {
 func layoutOf(r row, delimiter rune) (l layout, found bool, err error) {
 	column := func(name string) int {
 		for _, heading := range headings[name] {
-			is := func(cell string) bool { return lettersOf(cell) == heading }
+			is := func(cell string) bool { return strings.Join(wordsOf(cell), "") == heading }
 			if i := slices.IndexFunc(r.cells, is); i >= 0 && slices.ContainsFunc(r.cells[i+1:], is) {
 				err = fmt.Errorf("line %d: two columns are headed %q: rename one", r.line, heading)
 				return i

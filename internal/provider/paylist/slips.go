@@ -113,6 +113,13 @@ func (l layout) checkDelimiters(r row, s shape, format Format) error {
 	return nil
 }
 
+func mayHeadAmounts(heading string) bool {
+	words := wordsOf(heading)
+	return !slices.Contains(words, "date") && slices.ContainsFunc(words, func(word string) bool {
+		return strings.Contains(word, "amount") || slices.Contains(headings["amount"], word)
+	})
+}
+
 // checkAmountHeading fails if the amounts' column is not plainly headed "amount", and another could as well be meant.
 func (l layout) checkAmountHeading() error {
 	chosen := l.headings.cell(l.amount)
@@ -120,7 +127,7 @@ func (l layout) checkAmountHeading() error {
 		return nil
 	}
 	for i, other := range l.headings.cells {
-		if letters := lettersOf(other); i != l.amount && (strings.Contains(letters, "amount") || slices.Contains(headings["amount"], letters)) {
+		if i != l.amount && mayHeadAmounts(other) {
 			return fmt.Errorf(`line %d: both %.40q and %.40q may head the amounts: rename the columns, so that the one to pay is headed just "amount"`, l.headings.line, chosen, other)
 		}
 	}

@@ -53,6 +53,8 @@ func TestAnotherColumnIsNotTakenForTheAmount(t *testing.T) {
 	wantRefusals(t, map[string]string{
 		"Address,Amount (EUR),Value\nANN,5,20270109\n": `line 1: both "Value" and "Amount (EUR)"`,
 		"Address,Sum,Net amount\nANN,5000,4000\n":      "line 1: both",
+		"Address,Value (EUR),Sum 2026\nANN,5,60\n":     "line 1: both",
+		"Address,Sum (EUR),Sum 2026\nANN,5,60\n":       "line 1: both",
 		"Address,Sum,Value\nANN,5000,4000\n":           "line 1: both",
 		"Address,Amount %,Amount EUR\nANN,5,4000\n":    "line 1: both",
 	})
@@ -77,6 +79,7 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,name,amount,reference\nANN,Ann,500,1042\nBOB,Bob,7\n",
 		"address,name,amount,reference\nANN,Ann,500,1042,\nBOB,Bob,7,1043,\n",
 		"Address,Amount,Amount (USD),Value\nANN,500,5500,x\nBOB,7,7.7,y\n",
+		"Address,Sum,Summary\nANN,500,x\nBOB,7,y\n",
 		"Address,Value,Value date\nANN,500,2027-01-09\nBOB,7,2027-01-09\n",
 	} {
 		if list, err := Parse(named.Replace(text), Format{Decimals: 2}, money.Owner{}); err != nil || list.Total != 50700 {
