@@ -16,8 +16,10 @@ import (
 const (
 	// maxClaimBytes is about how many bytes of claims one call returns.
 	maxClaimBytes = 2 << 20
-	// longestOrder is the span of an order's copies, if the admission window is at most an hour.
-	longestOrder = maxOrderCopies * time.Hour / 4
+	// longestWindow stands for the admission window, which there may be no cluster to tell.
+	longestWindow = time.Hour
+	// longestOrder is the span of an order's copies.
+	longestOrder = maxOrderCopies * longestWindow / 4
 )
 
 // paymentsSince yields the payments that expire from some time on, each with the end of its key, after a key that ends so.
@@ -36,6 +38,17 @@ func (a account) paymentsSince(since time.Time, after []byte) iter.Seq2[[]byte, 
 			}
 		}
 	}
+}
+
+// MayLackClaims reports whether the store has lost history in which it may have made a payment that expires from some time on.
+func (s *Store) MayLackClaims(since time.Time) (may bool, _ error) {
+	err := s.db.View(func(tx *kv.Tx) error {
+		a := s.account(tx, DefaultOwner) // which is stale whenever any owner is found so
+		o, _ := a.owner()
+		may = o.Undated || history{stale: a.mayPay() != nil, lostUntil: o.StaleAt}.mayLack(since.Unix(), longestWindow)
+		return nil
+	})
+	return may, err
 }
 
 // Claims returns some of the payments that a restore of the cluster may need: those of every owner that are confirmed or pending, and expire

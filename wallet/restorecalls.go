@@ -19,8 +19,12 @@ func (h handler) claims(_ context.Context, in *walletapi.ClaimsRequest) (*wallet
 	if in.Since == nil {
 		return nil, errNoSince
 	}
+	mayLack, err := h.store.MayLackClaims(in.Since.AsTime())
+	if err != nil {
+		return nil, err
+	}
 	claims, next, err := h.store.Claims(in.Since.AsTime(), in.Cursor)
-	return &walletapi.ClaimsResponse{Next: next, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
+	return &walletapi.ClaimsResponse{Next: next, MayLack: mayLack, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
 		return &walletapi.Claim{Payment: c.Payment, Unanswered: c.Unanswered}
 	})}, err
 }
@@ -31,6 +35,12 @@ func (r *Remote) Claims(since time.Time, cursor string) (claims []client.Claim, 
 	return mapAll(out.GetClaims(), func(c *walletapi.Claim) client.Claim {
 		return client.Claim{Payment: c.Payment, Unanswered: c.Unanswered}
 	}), out.GetNext(), err
+}
+
+// MayLackClaims is [Store.MayLackClaims].
+func (r *Remote) MayLackClaims(since time.Time) (bool, error) {
+	out, err := get[walletapi.ClaimsResponse](r, "Claims", &walletapi.ClaimsRequest{Since: timestamppb.New(since)})
+	return out.GetMayLack(), err
 }
 
 func (h handler) recheck(ctx context.Context, in *walletapi.RecheckRequest) (*walletapi.RecheckResponse, error) {

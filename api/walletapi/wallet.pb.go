@@ -3354,7 +3354,9 @@ type ClaimsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Empty if there are no more.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The wallet has lost some of its history, and may lack payments of that time. Tell the operator so.
+	MayLack       bool `protobuf:"varint,3,opt,name=may_lack,json=mayLack,proto3" json:"may_lack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3401,6 +3403,13 @@ func (x *ClaimsResponse) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *ClaimsResponse) GetMayLack() bool {
+	if x != nil {
+		return x.MayLack
+	}
+	return false
 }
 
 type Claim struct {
@@ -4809,10 +4818,11 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x03 \x01(\x03R\x0ecallsPerSecond\"Y\n" +
 	"\rClaimsRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"V\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"q\n" +
 	"\x0eClaimsResponse\x120\n" +
 	"\x06claims\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.ClaimR\x06claims\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"A\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x19\n" +
+	"\bmay_lack\x18\x03 \x01(\bR\amayLack\"A\n" +
 	"\x05Claim\x12\x18\n" +
 	"\apayment\x18\x01 \x01(\fR\apayment\x12\x1e\n" +
 	"\n" +

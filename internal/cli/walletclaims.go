@@ -76,7 +76,15 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		return (&printer{cmd, asJSON}).print(map[string]any{"path": *to, "claims": count}, "Wrote %s to %s. Send it to the operator.", plural(count, "claim"), *to)
 	}
 	fromWallet := withStore(cmd, func(s walletFile, _ *printer, _ []string) error {
-		return write(true, func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) })
+		from, err := since()
+		if err != nil {
+			return err
+		}
+		mayLack, lack := s.MayLackClaims(from)
+		if mayLack {
+			lack = errors.New("the wallet has lost some of its history, so the file may lack payments: use its latest copy, or send this file and tell the operator so")
+		}
+		return cmp.Or(write(lack == nil, func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) }), lack)
 	}).RunE
 	cmd.MarkFlagsMutuallyExclusive("journal", "wallet")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {

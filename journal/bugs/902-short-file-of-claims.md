@@ -23,9 +23,10 @@ The restore of 1bac1a95 refuses a file with the new line, so the operator needs 
 
 ## What is left
 
-If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets. A stale wallet, or a journal that was begun late, still says that it covers the whole time.
+If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets. A journal that was begun late still says that it covers the whole time.
 We thought of dating the stop by the latest claim. One provider could then make all others look short.
 
 ## Attack
 
 We first went by the earliest record, so one retired host with a slow clock cancelled the check. Files from a damaged journal, or an empty directory, also said that they were whole. Both are mended.
+So did those of a wallet that is stale, or was in the time asked for. `wallet claims` now writes its file without that line, and exits with 1, and the service sets `mayLack`. The test is `TestAWalletThatHasLostHistoryDoesNotSayThatItsClaimsAreWhole`.
