@@ -53,6 +53,8 @@ func TestAnotherColumnIsNotTakenForTheAmount(t *testing.T) {
 	wantRefusals(t, map[string]string{
 		"Address,Amount (EUR),Value\nANN,5,20270109\n": `line 1: both "Value" and "Amount (EUR)"`,
 		"Address,Sum,Net amount\nANN,5000,4000\n":      "line 1: both",
+		"Address,Value (EUR),Sum 2026\nANN,5,60\n":     "line 1: both",
+		"Address,Sum (EUR),Sum 2026\nANN,5,60\n":       "line 1: both",
 		"Address,Sum,Value\nANN,5000,4000\n":           "line 1: both",
 		"Address,Amount %,Amount EUR\nANN,5,4000\n":    "line 1: both",
 	})
@@ -69,16 +71,33 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,amount,reference\nANN,500,May,,\nBOB,7\n",
 		"address,amount,reference\nANN,500,\"101\"\nBOB,7\n",
 		"address, amount, reference\nANN, 500, 101\nBOB, 7\n",
+		"address,amount,reference\nANN,500,13th salary\nBOB,7\n",
+		"address,amount,reference\nANN,500,31.01.2027\nBOB,7\n",
 		"address,amount,reference\nANN,500.00,101\nBOB,7.00\n",
 		"address;amount;reference\nANN;500;101\nBOB;7\n",
 		"address,amount,gross\nANN,500,620.50\nBOB,7,8.25\n",
 		"address,name,amount,reference\nANN,Ann,500,1042\nBOB,Bob,7\n",
 		"address,name,amount,reference\nANN,Ann,500,1042,\nBOB,Bob,7,1043,\n",
 		"Address,Amount,Amount (USD),Value\nANN,500,5500,x\nBOB,7,7.7,y\n",
+		"Address,Sum,Summary\nANN,500,x\nBOB,7,y\n",
 		"Address,Value,Value date\nANN,500,2027-01-09\nBOB,7,2027-01-09\n",
 	} {
 		if list, err := Parse(named.Replace(text), Format{Decimals: 2}, money.Owner{}); err != nil || list.Total != 50700 {
 			t.Errorf("%q pays %d: %v", text, list.Total, err)
 		}
 	}
+}
+
+func TestNoOtherLineAndNoSpellingExcusesASplitAmount(t *testing.T) {
+	causes := map[string]string{}
+	for _, amount := range []string{"1,250.00", "1, 250.00", "1,250.00 EUR", "1,250.-", "12,50 €", "2,000", "1,25,000.00"} {
+		for _, above := range []string{"ANN,900,4711\nANN,8,4712", "ANN,900,May\nANN,8,4711", "ANN,900,31.01.2027\nANN,8,", "ANN,900\nANN,8"} {
+			for _, headings := range []string{"address,amount,reference", "address,amount,reference,note"} {
+				causes[headings+"\n"+above+"\nBOB,"+amount] = "line 4: "
+				causes[headings+"\n"+above+"\nBOB,"+amount+","] = "line 4: "
+			}
+		}
+	}
+	causes["address,amount,reference\nANN,900,May\nANN,8,4711\nBOB,1,250"] = "line 4: "
+	wantRefusals(t, causes)
 }
