@@ -99,8 +99,8 @@ func deliver(c *cluster.Cluster, trust pki.Trust, offline string, reports []heal
 			_, err = d.Send(node)
 		}
 	}
-	if err == nil && len(reports) == 0 { // a rotation takes no step during a move, but a replacement cannot wait
-		err = d.ReissueToNewHosts(authority)
+	if err == nil && len(reports) == 0 { // a rotation takes no step while a job awaits a node, but a replacement cannot wait
+		err = d.ReissueToAwaited(authority)
 	}
 	return d.Bundles, err
 }

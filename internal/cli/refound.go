@@ -51,6 +51,13 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 			return err
 		}
 		latest, sites := latestSeen(cmd.Context(), o, named)
+		if sites >= protocol.Majority && c.Map().Version == 0 { // the map has had no majority since the authority was replaced
+			o.nodes.ReadsRetired = true
+			latest, sites = latestSeen(cmd.Context(), o, named)
+		}
+		if o.nodes.ReadsRetired && sites < protocol.Majority {
+			return fmt.Errorf("nodes at only %d sites have a copy of the map: put the newest map.json that you have into a shard's directory at three sites", sites)
+		}
 		if sites < protocol.Majority || c.Map().Version == 0 {
 			return fmt.Errorf("nodes answer at %d sites, so the newest copy of the map may be out of reach: bring back three sites first", sites)
 		}
@@ -64,7 +71,7 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 		}
 		fenced, cancel := context.WithTimeout(cmd.Context(), admin.FenceTime/2) // the rest is for the nodes to pass the new map on
 		defer cancel()
-		copies, err := lastCopies(fenced, c, keys, latest, named)
+		copies, err := lastCopies(fenced, o, keys, latest, named)
 		if err != nil {
 			return err
 		}
@@ -168,12 +175,13 @@ func chooseUnsigned(cmd *cobra.Command, o operator, latest *clustermap.Map, name
 
 // lastCopies reads every node's copy again as a replica of the epoch after the latest, which fences the replicas that answer:
 // for [admin.FenceTime] they sign no more. So an old map that still works can confirm no change that the result lacks.
-func lastCopies(ctx context.Context, c *cluster.Cluster, keys cluster.Offline, latest *clustermap.Map, named []uint64) (admin.Copies, error) {
+func lastCopies(ctx context.Context, o operator, keys cluster.Offline, latest *clustermap.Map, named []uint64) (admin.Copies, error) {
 	credential, err := keys.Successor(latest)
 	if err != nil {
 		return admin.Copies{}, err
 	}
-	nodes := admin.NewClient(c, credential)
+	nodes := admin.NewClient(o.cluster, credential)
+	nodes.ReadsRetired = o.nodes.ReadsRetired
 	defer nodes.Close()
 	copies, sites := nodes.AllCopies(ctx, named...)
 	if sites.Len() < protocol.Majority {

@@ -124,6 +124,9 @@ func describeUnpacked(u *cluster.Unpacking, dir string, started bool) string {
 		}
 		nodes += fmt.Sprintf("\n  %-20s %s", node.Dir, what)
 	}
+	for _, name := range u.Skipped {
+		nodes += fmt.Sprintf("\n  %-20s is not installed yet: write its bundle with `kestrel bundle --host` once the cluster runs", name)
+	}
 	if u.NewTrust {
 		next = "\nca.pem has changed. Restart this host's nodes when `kestrel authority status` names their site."
 	}

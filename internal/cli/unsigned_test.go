@@ -76,3 +76,19 @@ func TestFoundingTheMapAgainDropsNothingUnasked(t *testing.T) {
 		t.Errorf("on the word of two replicas, the shards are %v", m.Topology.Shards)
 	}
 }
+
+func TestAMapWithNoMajorityIsFoundedAgainUnderANewAuthority(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	c.run("credential issue provider thief")
+	c.run("credential revoke thief")
+	c.check(c.AwaitMap(c.ctx))
+	last := c.Config.Map()
+	c.Stop(last.AllNodes()...)
+	c.run("authority replace " + string(c.trust().Issuing()))
+	c.check(c.Restart(slices.DeleteFunc(last.AllNodes(), func(n protocol.Node) bool { return n.Role == protocol.Map && n.Site > 1 })...))
+	c.await("the status says what to do", func() bool { return strings.Contains(c.statusText(), "No validator has a copy of the map") })
+	c.run(c.refound())
+	if err := (clustermap.Succession{Old: last, New: c.awaitRefounded()}).Check(); err != nil {
+		t.Error(err)
+	}
+}

@@ -35,3 +35,9 @@ and `TestARevokedProviderKeepsNoCredentialThatAnOldVersionEarnedIt`. The tester'
 ## Cost
 
 After a restart, a replica signs only once it has heard a leader. Founding the map again after a leader acted on false reports now needs `--drop-unsigned`.
+
+## Attack
+
+A second tester repeated the replacement, and mended a cluster that 1bac1a95 had left stuck. But the fix had made a new hang. If the map had lost its majority too, nothing was ever signed under the new authority, so `refound-map` had no copy to start from.
+It now asks the nodes for the files that they saved under the retired authority, and judges those as it does any copies. We did not start from what the replicas had applied, since without a leader they may not have replayed their logs.
+The status is critical meanwhile. The tests are `TestAMapWithNoMajorityIsFoundedAgainUnderANewAuthority` and `TestNothingSettlesWhileNoValidatorHasAMap`.

@@ -13,7 +13,7 @@ The status counted every checker whose admin port answered. So did the guards on
 
 ## Fix
 
-`Status.Spares` is the one rule. Some validator must be left that reaches the coordinators, and a checker whose key they have, and both must have the coin key. The status has validators ping the checkers, and a validator's report lists those that answer it.
+`Status.Spares` is the one rule. Two sites must be left with a validator that reaches the coordinators, and a checker whose key they have, and both must have the coin key. The status has validators ping the checkers, and a validator's report lists those that answer it.
 
 - `sites_to_spare`, `--may-reboot`, `upgrade status` and `authority status` call that rule, with pings. `credential revoke` refuses a node that it shows to be needed.
 - The map's leader leaves validators and checkers that could not do the work out of the reports for a revocation or a removal. It counts a validator towards requiring stamps only if that reaches its own site's checker. See [the decision](../choosing-the-facts.md).
@@ -29,3 +29,11 @@ The same rules paged `KestrelNoMajority` for six hours after a drain, and for ch
 
 A status sends one more ping for each pair of a validator and a checker. `upgrade status`, `authority status` and the revocation of a node take three seconds longer while a way is blocked.
 A validator of 1bac1a95 names only the checker that it uses, so only that one counts for it.
+
+## Attack
+
+A second tester found three more, all now mended.
+
+- The rule was content with one working validator, and a wallet needs two sites to agree. Two cases of `TestDiagnosis` now expect one site fewer to spare.
+- Validators without the coin key tested with their old version, and their passes hid that no checker had it (`TestTestPaymentsOfAnOldCoinKeyShowNothing`).
+- Our new alert had no series once every checker was dead, so nothing paged.

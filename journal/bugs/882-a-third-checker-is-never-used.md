@@ -24,3 +24,7 @@ We first meant to keep the others in reserve until two had failed. But nothing w
 ## Cost
 
 With over two checkers at a site, each further one costs every validator a connection, and a ping every five seconds. A validator still uses one checker at a time, so a site's load spreads over no more checkers than it has validators.
+
+## Attack
+
+A second tester revoked and removed the checkers in use, with three sites at 1bac1a95, and found nothing.

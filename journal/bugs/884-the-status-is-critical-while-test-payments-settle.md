@@ -25,3 +25,7 @@ A5 says that `settling` is false if payments fail at two sites, and A2 that the 
 ## Cost
 
 Thieves of validators at two sites could make a stoppage read as degraded. The refusals would still be listed.
+
+## Attack
+
+The first tester's plan now gives three degraded statuses of three. A second tester found that this fix let `--may-reboot` leave one working validator, which only the false "critical" had prevented. That is mended in 881.

@@ -37,6 +37,8 @@ type Client struct {
 	Adopt func(*clustermap.Map)
 	// AskPeer, if set, asks a node for its copy at its peer port. Give the answer to [Client.Take].
 	AskPeer func(protocol.Node)
+	// ReadsRetired has [Client.AllCopies] take the copies that a retired authority's replicas signed, from nodes that have no other. Set it while no call is under way.
+	ReadsRetired bool
 
 	cluster     *cluster.Cluster
 	credential  *pki.Credential
@@ -64,7 +66,11 @@ func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 }
 
 func (c *Client) notary() cluster.Notary {
-	return cluster.Notary{Network: c.cluster.Genesis.Network, Trust: c.credential.Latest().Trust}
+	trust := c.credential.Latest().Trust
+	if c.ReadsRetired {
+		trust = trust.WithRetired()
+	}
+	return cluster.Notary{Network: c.cluster.Genesis.Network, Trust: trust}
 }
 
 func (c *Client) transport(n protocol.Node) *http.Transport {

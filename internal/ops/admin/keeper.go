@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -90,8 +92,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		if m, err := k.leading(); err == nil && len(m.AtWork()) > 0 {
 			k.execute(ctx, clustermap.Command{Verb: clustermap.Advance, After: m.Version, Caller: caller})
 		} else {
-			k.stragglers.overdue(nil)
-			k.hidden.overdue(nil)
+			k.stragglers.waited(nil)
+			k.hidden.waited(nil)
 		}
 		if command, due := wait.due(k.Client.cluster.Map()); due { // by the signed copy, which is what operators can see
 			command.Caller = caller
@@ -140,6 +142,9 @@ func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
 		return err
 	}
 	if _, made := m.Made(c.Token); !made {
+		if c.Verb == clustermap.Retain {
+			c.At = k.reachedAtThreeSites(ctx, m, c.At)
+		}
 		c.Facts = k.gather(ctx, m, c)
 		err := k.commit(ctx, c)
 		// Three sites follow this leader, so one of them may do better.
@@ -213,11 +218,31 @@ func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, c clustermap.Com
 // goRound keeps the jobs from waiting for ever on nodes that are partly cut off. It leaves out the reports of those that have long
 // been [clustermap.Map.Stragglers], which then count as lost. If a node has long been hidden from this leader, another may reach it.
 func (k *Keeper) goRound(m *clustermap.Map, reports []health.Report) []health.Report {
-	if len(k.hidden.overdue(m.Hidden(reports))) > 0 && k.MakeWay != nil {
+	makeWay, straggled := false, k.stragglers.waited(m.Stragglers(reports))
+	for _, wait := range k.hidden.waited(m.Hidden(reports)) {
+		makeWay = makeWay || wait >= timing.Recover
+	}
+	for _, wait := range straggled { // the next leader would begin that wait again, so the job first has time to get past it
+		makeWay = makeWay && wait >= 2*timing.Recover
+	}
+	if makeWay && k.MakeWay != nil {
 		k.MakeWay()
 	}
-	lost := k.stragglers.overdue(m.Stragglers(reports))
-	return slices.DeleteFunc(reports, func(r health.Report) bool { return slices.Contains(lost, r.Node) })
+	return slices.DeleteFunc(reports, func(r health.Report) bool { return straggled[r.Node] >= timing.Recover })
+}
+
+// reachedAtThreeSites lowers a Unix time to what the clocks of three of the map's replicas have reached, or of all that answer if those are fewer.
+func (k *Keeper) reachedAtThreeSites(ctx context.Context, m *clustermap.Map, at int64) int64 {
+	ctx, cancel := k.withTimeout(ctx, attemptTimeout, coldTrips)
+	defer cancel()
+	replicas := maps.Clone(m.Nodes)
+	maps.DeleteFunc(replicas, func(n protocol.Node, _ clustermap.Endpoint) bool { return n.Role != protocol.Map })
+	reports := k.Client.GatherAt(ctx, replicas)
+	slices.SortFunc(reports, func(a, b health.Report) int { return b.Clock.Compare(a.Clock) })
+	for _, r := range reports[:min(len(reports), protocol.Majority)] {
+		at = min(at, r.Clock.Unix())
+	}
+	return at
 }
 
 // trim leaves out the validators' counters and the lists of callers, which no command needs, and any report that is still too long.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -15,16 +14,15 @@ type patience struct {
 	since map[protocol.Node]time.Time
 }
 
-// overdue takes all the nodes that are waited for now, and returns those that have been so at every call for [timing.Recover].
-func (p *patience) overdue(awaited []protocol.Node) (late []protocol.Node) {
+// waited takes all the nodes that are waited for now, and returns how long each has been so at every call.
+func (p *patience) waited(awaited []protocol.Node) map[protocol.Node]time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	since := map[protocol.Node]time.Time{}
+	since, waits := map[protocol.Node]time.Time{}, map[protocol.Node]time.Duration{}
 	for _, node := range awaited {
-		if since[node] = cmp.Or(p.since[node], time.Now()); time.Since(since[node]) >= timing.Recover {
-			late = append(late, node)
-		}
+		since[node] = cmp.Or(p.since[node], time.Now())
+		waits[node] = time.Since(since[node])
 	}
 	p.since = since
-	return late
+	return waits
 }

@@ -32,3 +32,18 @@ func TestAJobWaitsOnlyAWhileForNodesThatNeverLearnOfIt(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderGetsPastAStragglerBeforeItMakesWay(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		m, moving := newBed(t).cluster.Map().Next(), protocol.Node{Role: protocol.Coordinator, Site: 4}
+		m.Jobs = []*clustermap.Job{{Step: clustermap.Announcing, Announced: m.Version}, {Step: clustermap.Copying, Nodes: []protocol.Node{moving}}}
+		madeWay := false
+		k := Keeper{MakeWay: func() { madeWay = true }}
+		for look := range 3 {
+			if kept := k.goRound(m, []health.Report{{Node: moving.At(0), Ready: true}}); (len(kept) == 0) != (look > 0) || madeWay != (look > 1) {
+				t.Errorf("look %d keeps %d reports, and makes way: %v", look, len(kept), madeWay)
+			}
+			time.Sleep(timing.Recover)
+		}
+	})
+}

@@ -42,8 +42,7 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 	trip := medianTrip(reports)
 	limited, cancel := context.WithTimeout(ctx, testInterval+allowFor(timing.Settle, testTrips, trip)+timeout)
 	defer cancel()
-	// A provider's client also goes by the clock that most validators have.
-	expiry := health.MedianClock(validators).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
+	expiry := providersTime(validators).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
 	var testing sync.WaitGroup
 	var sites protocol.SiteSet
 	for _, r := range validators {
@@ -80,6 +79,15 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		}
 	}
 	return m, reports, err
+}
+
+// providersTime returns the time that most of some validators tell, by which a provider's client goes too. After a restore it is ahead of the hosts' clocks.
+func providersTime(validators []health.Report) time.Time {
+	told := slices.Clone(validators)
+	for i, r := range told {
+		told[i].Clock = r.Clock.Add(time.Duration(r.Validator.ClockLeadMS) * time.Millisecond)
+	}
+	return health.MedianClock(told)
 }
 
 // markStuck marks the followers that have applied nothing of what their leaders have committed between two surveys, and reports

@@ -136,20 +136,31 @@ func (d *Delivery) Reissue(node protocol.Node, authority *pki.Authority) error {
 	return d.Renew(node, authority)
 }
 
-// ReissueToNewHosts is [Delivery.Reissue] for the new host of each node that is being moved, which may hold its replica's vote.
-func (d *Delivery) ReissueToNewHosts(authority *pki.Authority) error {
+// ReissueToAwaited is [Delivery.Reissue] for each process that a job awaits. A move's new host may hold its replica's vote.
+// Or it may never have been installed, so the bundle lists it as one that its host may lack.
+func (d *Delivery) ReissueToAwaited(authority *pki.Authority) error {
 	m := d.Cluster.Map()
 	moved := m.Next() // as the map will be once the moves are done
 	maps.Copy(moved.Nodes, m.Arriving())
 	there := Delivery{Cluster: d.Cluster.At(d.Cluster.Dir()), Trust: d.Trust, Bundles: d.Bundles}
 	there.Cluster.Adopt(moved)
+	lists := map[string]string{}
 	for node, at := range m.Arriving() {
-		if at != m.Nodes[node] && m.Knows(node, at.Generation) {
-			if err := there.Reissue(node, authority); err != nil {
-				return err
-			}
+		if !m.Knows(node, at.Generation) {
+			continue
+		}
+		if err := there.Reissue(node, authority); err != nil {
+			return err
+		}
+		if !there.Cluster.RunsHere(node) {
+			lists[d.Cluster.BundleDir(there.Cluster.Endpoint(node).Host)] += NodeDir(node, at.Generation) + "\n"
 		}
 	}
 	d.Bundles = there.Bundles
+	for dir, list := range lists {
+		if err := ReplaceFile(filepath.Join(dir, awaitedName), []byte(list), 0o644); err != nil {
+			return err
+		}
+	}
 	return nil
 }

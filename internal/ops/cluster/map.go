@@ -100,7 +100,7 @@ func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 
 // ReadMap returns a node's last copy of the map, if its signatures are good. Until the node has saved one, that is its bundle's.
 func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
-	text, err := readCopy(c.nodeFile(node, ""))
+	text, err := c.UncheckedCopy(node)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +114,11 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	}
 	c.saved.Store(m)
 	return m, nil
+}
+
+// UncheckedCopy returns the text of a node's last copy of the map.
+func (c *Cluster) UncheckedCopy(node protocol.Node) ([]byte, error) {
+	return readCopy(c.nodeFile(node, ""))
 }
 
 // SavedMap returns the copy that c has last read from a node's directory or written there, or nil.

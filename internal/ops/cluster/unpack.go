@@ -18,7 +18,10 @@ import (
 )
 
 // bundleNames is all that a bundle may hold, in the order in which it is removed. Without the first it is no bundle.
-var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"}
+var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd", awaitedName}
+
+// awaitedName lists those nodes that a bundle renews which may not have been installed yet.
+const awaitedName = "awaited.txt"
 
 // bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
 var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, archiveName, "data/" + directory.FirstName, "data/" + FoundingMarker, credentialName}
@@ -29,7 +32,8 @@ const bundledBlobs = "data/*" + storage.BlobSuffix
 // An Unpacking is a bundle that has been found to fit a host's cluster directory.
 type Unpacking struct {
 	Nodes     []BundledNode
-	NewTrust  bool // the host has another ca.pem now
+	Skipped   []string // the directories of the awaited nodes that the host lacks
+	NewTrust  bool     // the host has another ca.pem now
 	from, dir string
 }
 
@@ -124,6 +128,10 @@ func (u *Unpacking) addNode(name string) error {
 		return fmt.Errorf("%s holds the credential of %s: write the bundle again", source, credential.Identity)
 	}
 	if _, err := readCopy(source); err != nil && !exists(home) {
+		if awaited, _ := os.ReadFile(filepath.Join(u.from, awaitedName)); slices.Contains(strings.Fields(string(awaited)), name) {
+			u.Skipped = append(u.Skipped, name)
+			return nil
+		}
 		return fmt.Errorf("the bundle renews %s, which is not in %s: take it to that node's host. If this is that host, and has lost its disk, make %s first", name, u.dir, home)
 	}
 	isNew := !exists(filepath.Join(home, credentialName))

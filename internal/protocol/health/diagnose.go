@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
@@ -89,7 +90,8 @@ type Group struct {
 	holders [protocol.Sites]*Report // the members, but for any whose vote has passed to its new host
 	leader  *Report
 	voting  voting
-	passed  bool // test payments have settled there since the reports were made
+	slow    protocol.SiteSet // see findSlowClocks
+	passed  bool             // test payments have settled there since the reports were made
 }
 
 // GroupName returns a node's name without its site, like "shard-3".
@@ -131,7 +133,7 @@ type Cluster struct {
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
-	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}, cluster: c}
+	s := Status{Groups: c.arrange(reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}, cluster: c}
 	for i := range s.Groups {
 		s.Groups[i].countVotes(c.Arrivals)
 	}
@@ -139,7 +141,7 @@ func (c Cluster) Diagnose(reports []Report) Status {
 	s.addUp(reports)
 	if len(c.OtherMap) > 0 {
 		rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return slices.Contains(c.OtherMap, r.Node.String()) })
-		s.unforked = &Status{Groups: arrange(c.Nodes, rest), cluster: c}
+		s.unforked = &Status{Groups: c.arrange(rest), cluster: c}
 	}
 	s.countSpareSites()
 	s.findProblems(c, reports)
@@ -154,16 +156,22 @@ func Unasked(why error) Status {
 	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Waits: []ProofWait{}, Groups: []Group{}, Releases: []Release{}}
 }
 
-func arrange(nodes []protocol.Node, reports []Report) []Group {
+func (c Cluster) arrange(reports []Report) []Group {
 	byNode := make(map[protocol.Node]*Report, len(reports))
 	for i := range reports {
 		byNode[reports[i].Node] = &reports[i]
 	}
-	passed := testsPassed(reports)
+	passed := c.testsPassed(reports)
 	var groups []Group
-	for _, n := range nodes {
+	for _, n := range c.Nodes {
 		if n.Site == 0 {
 			groups = append(groups, newGroup(n, byNode, passed))
+		}
+	}
+	if len(reports) > 0 {
+		median := MedianClock(reports)
+		for i := range groups {
+			groups[i].findSlowClocks(median)
 		}
 	}
 	return groups
@@ -171,17 +179,27 @@ func arrange(nodes []protocol.Node, reports []Report) []Group {
 
 // testsPassed reports whether test payments have settled at every coordinator and shard. A validator may be stolen,
 // so its word counts only if another site bears it out, or if no validator contradicts it.
-func testsPassed(reports []Report) bool {
+func (c Cluster) testsPassed(reports []Report) bool {
 	var passing protocol.SiteSet
 	contradicted := false
 	for _, r := range reports {
 		if r.Validator.refuses() {
 			contradicted = true
-		} else if r.Validator != nil && r.Validator.Passed {
+		} else if r.Validator != nil && r.Validator.Passed && !slices.Contains(c.LacksCoinKey, r.Node.String()) { // or it tested with an old version
 			passing |= protocol.SetOf(r.Node.Site)
 		}
 	}
 	return passing.Len() > 1 || passing != 0 && !contradicted
+}
+
+// findSlowClocks notes a coordinator's replicas whose clocks are behind. The group's time is that which three
+// clocks have reached, so with only two right ones left it would fall behind, and call payments too early.
+func (g *Group) findSlowClocks(median time.Time) {
+	for _, r := range g.members {
+		if r != nil && g.first.Role == protocol.Coordinator && median.Sub(r.Clock) > maxClockSkew {
+			g.slow |= protocol.SetOf(r.Node.Site)
+		}
+	}
 }
 
 func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool) Group {

@@ -82,7 +82,7 @@ func TestDiagnosis(t *testing.T) {
 		{"a validator that confirms nothing is not one to spare", func(s scene) {
 			s["validator-0-a"].Ready, s["validator-0-b"].Ready = false, false
 			s["validator-0-c"].Validator.Blocked = []string{"x"}
-		}, Degraded, 1, "Payments are not being confirmed at validator-0-c."},
+		}, Degraded, 0, "Payments are not being confirmed at validator-0-c."},
 		{"a client could not start without two more sites", func(s scene) { s.lose("validator-0-b") }, Degraded, 1, "No answer from validator-0-b."},
 		{"no client can start", func(s scene) { s.lose("validator-0-b", "-d", "-e") }, Degraded, 0, "Validators answer only at site a and site c, so no client can start."},
 		{"losses in different groups don't add up", func(s scene) { s.lose("shard-0-a", "shard-1-c") }, Degraded, 1, "No answer from shard-0-a and shard-1-c."},
@@ -129,7 +129,7 @@ func TestDiagnosis(t *testing.T) {
 			for _, name := range []string{"shard-0-a", "shard-0-b", "shard-0-c"} {
 				s[name].Links.Leader = protocol.SetOf(1)
 			}
-		}, Degraded, 2, "Payments are not being confirmed at validator-0-d and validator-0-e."},
+		}, Degraded, 1, "Payments are not being confirmed at validator-0-d and validator-0-e."},
 		{"test payments fail at the only site that has a validator", func(s scene) {
 			s.lose("validator-0-b", "validator-0-c", "validator-0-d", "validator-0-e")
 			s["validator-0-a"].Validator.Blocked = []string{"x"}

@@ -15,9 +15,9 @@ func (g *Group) linked(a, b protocol.Site) bool {
 	return reaches(a, b) && reaches(b, a)
 }
 
-// left reports whether a member is sound, and not among some sites that are lost.
+// left reports whether a member is sound and keeps time, and is not among some sites that are lost.
 func (g *Group) left(site protocol.Site, lost protocol.SiteSet) bool {
-	return g.sound(site) && !lost.Has(site)
+	return g.sound(site) && !(lost | g.slow).Has(site)
 }
 
 // around returns a member's site, and those of the members left that are linked to it.
@@ -48,18 +48,19 @@ func (s *Status) Spares(lost protocol.SiteSet) bool {
 // they could do without its whole site, so that a thief there cannot make the node seem needed.
 func (s *Status) Needs(node protocol.Node, reports []Report) bool {
 	rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.Node == node })
-	without := Status{Groups: arrange(s.cluster.Nodes, rest), cluster: s.cluster}
+	without := Status{Groups: s.cluster.arrange(rest), cluster: s.cluster}
 	return s.survives(0) && !without.survives(0) && !without.survives(protocol.SetOf(node.Site))
 }
 
 // survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
 // a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
-// It must also reach a checker whose key they have, and both must have the coin key. And a client must be able to start.
+// It must also reach a checker whose key they have, and both must have the coin key.
+// Two sites must have such a validator, since a wallet believes no fewer. And a client must be able to start.
 func (s *Status) survives(lost protocol.SiteSet) bool {
 	if (s.listingSites() &^ lost).Len() < protocol.Majority {
 		return false
 	}
-	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() })
+	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() || !r.hasMap() })
 	checkers, shards := s.judges(protocol.Checker, lost), s.groupsOf(protocol.Shard)
 	for _, g := range s.groupsOf(protocol.Coordinator) {
 		leaders := g.candidates(lost)
@@ -72,9 +73,13 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 			checkers = slices.DeleteFunc(checkers, func(r *Report) bool { return g.members[site].lacksKeyOf(r.Node) })
 		}
 	}
-	return slices.ContainsFunc(validators, func(v *Report) bool {
-		return !s.needsStamps() || slices.ContainsFunc(checkers, func(r *Report) bool { return v.Validator.Reaches(r.Node) })
-	})
+	var working protocol.SiteSet
+	for _, v := range validators {
+		if !s.needsStamps() || slices.ContainsFunc(checkers, func(r *Report) bool { return v.Validator.Reaches(r.Node) }) {
+			working |= protocol.SetOf(v.Node.Site)
+		}
+	}
+	return working.Len() > 1
 }
 
 // listingSites returns those at which a validator runs. A client that starts must get the list of validators from three.

@@ -21,13 +21,15 @@ func TestASiteIsSpareOnlyIfPaymentsWouldGetStampsWithoutIt(t *testing.T) {
 		keyless string
 		spare   int
 	}{
-		"all well":                     {spare: 2},
-		"one site's can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:1]}) }},
-		"two sites' can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:2]}) }, spare: 1},
-		"older validators all use one": {change: func(s scene) { reach(s, Validator{Checker: "checker-0-a"}) }},
-		"a coordinator has two keys":   {change: func(s scene) { s["coordinator-0-e"].Coordinator.LacksKeys = checkers[2:] }, spare: 1},
-		"two checkers have the key":    {keyless: "checker-0-c checker-0-d checker-0-e", spare: 1},
-		"one validator has the key":    {keyless: "validator-0-b validator-0-c validator-0-d validator-0-e"},
+		"all well":                      {spare: 2},
+		"one site's can be reached":     {change: func(s scene) { reach(s, Validator{Checkers: checkers[:1]}) }},
+		"two sites' can be reached":     {change: func(s scene) { reach(s, Validator{Checkers: checkers[:2]}) }, spare: 1},
+		"older validators all use one":  {change: func(s scene) { reach(s, Validator{Checker: "checker-0-a"}) }},
+		"a coordinator has two keys":    {change: func(s scene) { s["coordinator-0-e"].Coordinator.LacksKeys = checkers[2:] }, spare: 1},
+		"two checkers have the key":     {keyless: "checker-0-c checker-0-d checker-0-e", spare: 1},
+		"three validators have the key": {keyless: "validator-0-d validator-0-e", spare: 1},
+		"a clock is slow":               {change: func(s scene) { s["coordinator-0-e"].Clock = time.Time{}.Add(-time.Hour) }, spare: 1},
+		"one validator has the key":     {keyless: "validator-0-b validator-0-c validator-0-d validator-0-e"},
 	} {
 		s := healthyScene()
 		for _, n := range checkers {
@@ -75,5 +77,28 @@ func TestTheAskersClockDecidesBetweenTwoSitesAndTwoOthers(t *testing.T) {
 		if got := MedianClock(reports); !got.Equal(now) {
 			t.Errorf("two clocks that are %v out make the time %v out", wrong, got.Sub(now))
 		}
+	}
+}
+
+func TestTestPaymentsOfAnOldCoinKeyShowNothing(t *testing.T) {
+	s, checkers := healthyScene(), protocol.Layout{Checkers: 1}.Nodes(protocol.Checker)
+	s["validator-0-d"].Validator.Passed, s["validator-0-e"].Validator.Passed = true, true
+	reports := []Report{{Node: checkers[4], Ready: true, Checker: &Checker{}}}
+	for _, r := range s {
+		reports = append(reports, *r)
+	}
+	c := Cluster{Nodes: append(layout.AllNodes(), checkers...), Ranges: 16, LacksCoinKey: []string{"validator-0-d", "validator-0-e", "checker-0-e"}}
+	if got := c.Diagnose(reports); got.Settling {
+		t.Error(got.Summary)
+	}
+}
+
+func TestNothingSettlesWhileNoValidatorHasAMap(t *testing.T) {
+	s := healthyScene()
+	for _, r := range s {
+		r.MapHash = []byte{1}
+	}
+	if got := s.diagnose(); got.Settling || got.Level != Critical {
+		t.Error(got.Summary)
 	}
 }

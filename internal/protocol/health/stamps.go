@@ -74,8 +74,8 @@ func (s *Status) findStampTrouble(c Cluster, reports []Report) {
 		s.note(Degraded, []string{"one validator"}, "Coordinators require no stamps, so whoever takes %s can steal or make money.",
 			"Run `kestrel change add-checker`, after `kestrel upgrade finalise` if that is still to do.")
 	}
-	// Test payments that settle show that some checker has the coin key, though it may be hidden from us. But they use the validator's own version.
-	if s.needsStamps() && len(s.judges(protocol.Checker, 0)) == 0 && !testsPassed(reports) {
+	// Test payments that settle show that some checker has the coin key, though it may be hidden from us.
+	if s.needsStamps() && len(s.judges(protocol.Checker, 0)) == 0 && !c.testsPassed(reports) {
 		s.stop([]string{"checker"}, "No %s answers that has the coin key.", "Every payment needs one. Start the checkers, of any site.")
 	}
 	if len(s.servingSites()) > 0 && len(s.judges(protocol.Validator, 0)) == 0 {
