@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"kestrel.example/kestrel/api/walletapi"
@@ -30,6 +27,8 @@ const (
 type ServiceOptions struct {
 	// Delivers, if set, says whether the receipts for an address will be posted: see [Store.Deliveries].
 	Delivers func(address string) bool
+	// CheckCaller, if set, is asked before a call that has waited returns what it has read. Its error is the answer instead.
+	CheckCaller func(context.Context) error
 }
 
 // Handler returns the calls of walletapi, in gRPC and HTTP/JSON. They only translate, and leave every rule to the wallet.
@@ -46,22 +45,6 @@ type handler struct {
 	forCommands bool
 }
 
-// strictJSON refuses a field that it does not know, which may be a misspelt key or amount. It writes every field.
-type strictJSON string
-
-func (c strictJSON) Name() string { return string(c) }
-
-func (strictJSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
-}
-
-func (strictJSON) Unmarshal(text []byte, message any) error {
-	if err := protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), message.(proto.Message)); err != nil {
-		return fmt.Errorf("%.200s", err) // it may quote the whole request
-	}
-	return nil
-}
-
 // serves adds a call that is about the whole store.
 func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Context, *In) (*Out, error)) {
 	path := "/" + walletapiconnect.WalletServiceName + "/" + name
@@ -69,15 +52,15 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 		out, err := run(ctx, in)
 		if err == nil {
 			return out, nil
+		} else if refused, ok := err.(refusal); ok {
+			return nil, refused.error
 		}
 		detail := new(walletapi.Failure)
-		switch out := any(out).(type) {
-		case interface{ GetPayment() *walletapi.Payment }:
+		if out, pays := any(out).(interface{ GetPayment() *walletapi.Payment }); pays {
 			detail.Payment = out.GetPayment()
-		case *walletapi.PayListResponse:
-			if commands, _ := ctx.Value(commandsKey{}).(bool); commands { // too long for gRPC's trailers
-				detail.Results = out.GetResults()
-			}
+		}
+		if out, lists := any(out).(*walletapi.PayListResponse); lists && ctx.Value(commandsKey{}) != nil { // too long for gRPC's trailers
+			detail.Results = out.GetResults()
 		}
 		if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
 			detail.Payment.State = walletapi.State_STATE_UNSIGNED
@@ -86,6 +69,9 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 		return nil, wireError(err, detail)
 	}, connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")), connect.WithCompression("gzip", nil, nil)))
 }
+
+// A refusal is the error of [ServiceOptions.CheckCaller].
+type refusal struct{ error }
 
 type commandsKey struct{}
 
@@ -177,12 +163,14 @@ func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) 
 	})}, err
 }
 
-func (handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
-	expires := time.Now().Add(DefaultRequestLife)
+func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
+	info := h.cluster.Info()
+	now := clusterTime(info).Add(-info.ClockLead)
+	expires := now.Add(DefaultRequestLife)
 	if in.Expires != nil {
 		expires = in.Expires.AsTime()
 	}
-	r, err := w.NewRequest(in.Reference, in.Amount, expires, WithReceiptURL(in.ReceiptUrl))
+	r, err := w.newRequest(in.Reference, in.Amount, now, expires, WithReceiptURL(in.ReceiptUrl))
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
@@ -239,9 +227,9 @@ func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequ
 	case err != nil:
 		return nil, invalid(err)
 	case in.Sale != "" && len(in.Coin) == 0 && (in.Amount == nil || *in.Amount > 0):
-		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, nil)...)
+		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, in.KeyMade)...)
 	case in.Sale == "" && notCoin == nil && in.Amount == nil:
-		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, nil)...)
+		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, in.KeyMade)...)
 	default:
 		return nil, invalid(errors.New("give a sale and perhaps an amount above 0, or else the body of a coin"))
 	}
@@ -253,12 +241,12 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	if err != nil {
 		return nil, err
 	}
-	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias))
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs))
 	if in.DryRun {
 		options = append(options, DryRun())
 	}
 	results, err := w.PayList(ctx, h.cluster, payees, options...)
-	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage)}, err
+	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage), Payment: paymentMessage(firstUnsigned(results))}, err
 }
 
 func (handler) getListProgress(_ context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
@@ -279,7 +267,6 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 	p, err := w.PaymentFor(in.Key)
 	if p.Repeated = true; err == nil && p.Pending() {
 		p, err = w.Cancel(ctx, h.cluster, p.SavedAs)
-		err = passing(err) // it may have ended meanwhile, which a repeat finds
 	}
 	return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
 }
@@ -294,6 +281,11 @@ func (h handler) feed(ctx context.Context, in *walletapi.FeedRequest) (*walletap
 	defer cancel()
 	for {
 		lines, err := h.store.Feed(in.Cursor, int(in.Limit))
+		if h.CheckCaller != nil {
+			if err := h.CheckCaller(ctx); err != nil {
+				return nil, refusal{err}
+			}
+		}
 		if len(lines) > 0 {
 			return &walletapi.FeedResponse{Lines: mapAll(lines, lineMessage), Cursor: lines[len(lines)-1].Cursor}, nil
 		} else if err != nil || ctx.Err() != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
 
@@ -85,7 +86,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		}
 		return w.checkNetwork(c)
 	})
-	booked, unread := list(w, account.orders)
+	booked, unread := list(w, func(a account) []bookedOrder { return a.orders(c.Info().AdmissionWindow) })
 	if err := errors.Join(err, unread); err != nil {
 		return nil, err
 	}
@@ -112,7 +113,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 }
 
 // orders returns the book. An order that is among the wallet's confirmed payments has settled, even if it is older than the book.
-func (a account) orders() []bookedOrder {
+func (a account) orders(window time.Duration) []bookedOrder {
 	all := decodeAll[bookedOrder](a.tx.Ascend(a.key(orderTable), nil))
 	for _, row := range a.tx.Ascend(a.key(paymentTable), nil) {
 		var s saved
@@ -121,10 +122,7 @@ func (a account) orders() []bookedOrder {
 		}
 		if decodeRow(row, &s); s.confirmed() && s.decode().Kind != money.Transfer {
 			p := s.decode()
-			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, s.Time)}
-			if expiry := time.Unix(p.Expiry, 0); expiry.Before(s.Time) { // it was learnt of later
-				settled.Time = expiry.UTC()
-			}
+			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, client.Info{AdmissionWindow: window}))}
 			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
 		}
 	}

@@ -1,14 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -37,8 +34,8 @@ const (
 	// shipInterval is the time between runs of one log. Replicas are asked how far they are, and the index is written, twice as often.
 	shipInterval = time.Second
 	pollInterval = shipInterval / 2
-	// askTimeout bounds a small request to a node.
-	askTimeout = timing.GiveUp
+	// askTimeout bounds a small request to a node whose round trip is not known.
+	askTimeout = timing.LongestRoundTrip + timing.Failover
 	// quietInterval is the time between records while nothing is new.
 	quietInterval = timing.Recover
 	// maxUnlistedRuns bounds those that wait for a record.
@@ -68,7 +65,7 @@ type Config struct {
 	Credential *pki.Credential
 	Nodes      Nodes
 	Store      store.Store
-	Place      string // of the store, as the operator has named it
+	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
 
 	BaseEvery      time.Duration
@@ -89,6 +86,9 @@ type shipper struct {
 	next    Record // gathers what has been stored since the last record was begun
 	written Record // the last that is durable
 	streams map[Group]*stream
+	// followed is the map whose groups are accounted for. It was still the newest at followedAt, so no other group had worked by then.
+	followed   *clustermap.Map
+	followedAt time.Time
 	// restarts counts the times that a log has begun afresh. A base must see none.
 	restarts int
 
@@ -103,7 +103,7 @@ func Ship(outer context.Context, cfg Config) error {
 		Config: cfg, reader: Reader{cfg.Store, cfg.Credential.Trust, cfg.Cluster.Genesis.Digest()}, began: time.Now(), fail: fail,
 		limiter: rate.NewLimiter(rate.Limit(cfg.BytesPerSecond), admin.PieceBytes), troubles: troubles{log: cfg.Log}, streams: map[Group]*stream{},
 	}
-	if err := s.resume(ctx); err != nil {
+	if err := s.open(ctx); err != nil {
 		fail(err)
 	} else {
 		s.Log.Info("backup started", "record", s.next.Number, "base", s.next.Base.Number)
@@ -118,89 +118,6 @@ func Ship(outer context.Context, cfg Config) error {
 		return nil
 	}
 	return context.Cause(ctx)
-}
-
-// resume takes up the index at its last record that can be read.
-func (s *shipper) resume(ctx context.Context) error {
-	numbers, err := s.reader.numbers(ctx, indexFolder)
-	if err != nil || len(numbers) == 0 {
-		s.next = Record{Store: rand.Text(), Number: 1, Logs: map[Group]Log{}}
-		if err == nil && s.hadStoreHere(ctx) {
-			err = errStoreGone
-		}
-		return err
-	}
-	last := numbers[len(numbers)-1]
-	for _, number := range slices.Backward(numbers[max(len(numbers)-maxDamagedEnd, 0):]) {
-		var record storedRecord
-		if record, err = s.reader.record(ctx, number); isDamage(err) {
-			s.noteDamage(err)
-			continue
-		} else if err != nil {
-			return err
-		}
-		if s.restoredSince(record.Setup.MapVersion) {
-			return errRestored
-		}
-		s.written, s.next = record.Record, record.Record
-		s.next.Number, s.next.Runs, s.next.Logs, s.next.Previous = last+1, nil, maps.Clone(record.Logs), Sum{}
-		if number == last {
-			s.next.Previous = record.sum
-		}
-		s.adoptStoredMap(ctx, record.Setup.Map)
-		return nil
-	}
-	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
-}
-
-var errStoreGone = errors.New("the store is empty, but the cluster remembers that this backup has written to it: mount its file system. To begin afresh, name another directory or prefix")
-
-// hadStoreHere asks the map's replicas, and goes by most of the first three that answer. A store on a file
-// system that is not mounted looks empty, and one that was begun there would vanish under the mount.
-func (s *shipper) hadStoreHere(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	answers, status := make(chan error, protocol.Sites), s.status()
-	for site := range protocol.Site(protocol.Sites) {
-		s.working.Go(func() { answers <- s.Nodes.Tell(ctx, s.mapReplica(site), status) })
-	}
-	yes, no := 0, 0
-	for range protocol.Sites {
-		if err := <-answers; errors.Is(err, admin.ErrOtherStore) {
-			yes++
-		} else if err == nil {
-			no++
-		}
-		if yes+no == protocol.Majority {
-			break
-		}
-	}
-	return yes > no
-}
-
-func (s *shipper) mapReplica(site protocol.Site) admin.Host {
-	node := protocol.Node{Role: protocol.Map, Site: site}
-	return admin.Host{Node: node, Endpoint: s.Cluster.Endpoint(node)}
-}
-
-// restoredSince reports whether the cluster file is of a restore that came after a version of the map.
-// That version would hide the new nodes. Only a restore founds any but the map's with the first version of an epoch.
-func (s *shipper) restoredSince(version uint64) bool {
-	for node, at := range s.Cluster.Nodes {
-		if node.Role != protocol.Map && at.Generation > version && at.Generation == clustermap.FirstVersion(clustermap.EpochOf(at.Generation)) {
-			return true
-		}
-	}
-	return false
-}
-
-// adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.
-func (s *shipper) adoptStoredMap(ctx context.Context, ref Ref) {
-	if text, err := s.reader.object(ctx, ref); err == nil {
-		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.WithRetired()}).DecodeCopy(text, nil); err == nil {
-			s.Cluster.Adopt(m)
-		}
-	}
 }
 
 // state returns a copy of the record that is gathering.
@@ -218,49 +135,42 @@ func (s *shipper) locked(do func()) {
 	do()
 }
 
-var errTaken = errors.New("the name is taken by other content")
-
-// putOnce stores an object, unless an earlier try has.
-func (r Reader) putOnce(ctx context.Context, name string, content []byte) error {
-	limited, cancel := context.WithTimeoutCause(ctx, storeTimeout, errStoreTimeout)
-	defer cancel()
-	err := r.Store.Put(limited, name, content)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if stored, err := r.get(ctx, name); err != nil || bytes.Equal(stored, content) {
-		return err
-	}
-	return errTaken
-}
-
-// put stores an object, however long that takes. It fails only if ctx ends, or with errTaken.
-func (s *shipper) put(ctx context.Context, name string, content []byte) error {
+// persist repeats a write, however long that takes. It fails only if ctx ends, or with errTaken.
+func (s *shipper) persist(ctx context.Context, write func() error) error {
 	for {
-		err := s.reader.putOnce(ctx, name, content)
+		err := write()
 		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
 			return err
 		}
-		if s.troubles.raise(storeFails, fmt.Errorf("the store does not take %s: %w", name, err)); !sleep.For(ctx, shipInterval) {
+		if s.troubles.raise(storeFails, err); !sleep.For(ctx, shipInterval) {
 			return ctx.Err()
 		}
 	}
 }
 
+func (s *shipper) put(ctx context.Context, name string, content []byte) error {
+	return s.persist(ctx, func() error { return s.reader.putOnce(ctx, name, content) })
+}
+
 // putObject stores an object under the name of its content.
-func (s *shipper) putObject(ctx context.Context, number uint64, content []byte) (Ref, error) {
-	ref := Ref{number, sha256.Sum256(content)}
-	err := s.put(ctx, ref.String(), content)
-	if errors.Is(err, errTaken) {
-		s.noteDamage(&Damage{ref.String(), "its content does not match its name"})
-		err = cmp.Or(s.Store.Delete(ctx, ref.String()), s.put(ctx, ref.String(), content))
-	}
+func (s *shipper) putObject(ctx context.Context, number uint64, content []byte) (ref Ref, err error) {
+	err = s.persist(ctx, func() (err error) {
+		ref, err = s.reader.putObject(ctx, number, content, s.noteDamage)
+		return err
+	})
 	return ref, err
 }
 
 func (s *shipper) noteDamage(err error) {
 	s.troubles.raise(storeDamaged, err)
-	s.distrusts.Store(true)
+	s.locked(func() {
+		s.next.Damage = err.Error()
+		s.distrusts.Store(true)
+	})
+}
+
+func errShared(name string) error {
+	return fmt.Errorf("another backup has written %s: give each backup a store or a prefix of its own", name)
 }
 
 // writeIndex is the only writer of the index.
@@ -276,7 +186,7 @@ func (s *shipper) writeIndex(ctx context.Context) {
 			err = s.put(ctx, name, text)
 		}
 		if errors.Is(err, errTaken) {
-			err = fmt.Errorf("another backup has written %s: give each backup a store or a prefix of its own", name)
+			err = errShared(name)
 		}
 		if err != nil {
 			s.fail(err)
@@ -295,12 +205,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	if next.Setup.MapVersion == 0 {
 		return Record{}, false
 	}
-	currentAt := time.Now()
-	for _, group := range groupsOf(s.Cluster.Map()) {
-		if s.streams[group] == nil {
-			currentAt = time.Time{}
-		}
-	}
+	currentAt := s.followedAt
 	for _, st := range s.streams {
 		if st.currentAt.Before(currentAt) {
 			currentAt = st.currentAt
@@ -309,7 +214,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	if !currentAt.IsZero() { // even if it is earlier, or a clock that had once been ahead would hide any lag
 		next.CurrentAt = currentAt
 	}
-	if !anyway && maps.Equal(next.Logs, last.Logs) && next.Setup == last.Setup && next.Base == last.Base && next.Gap == last.Gap {
+	if next.Alarms = s.troubles.lasting(); !anyway && next.repeats(last) {
 		last.CurrentAt = next.CurrentAt // since the store lacks nothing
 		return Record{}, false
 	}
@@ -319,20 +224,34 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	return record, true
 }
 
+// repeats reports whether a record differs from another only in its times, and in the words of its alarms.
+func (r *Record) repeats(last *Record) bool {
+	sameContent := maps.Equal(r.Logs, last.Logs) && r.Setup == last.Setup && r.Base == last.Base
+	sameAlarms := r.Gap == last.Gap && r.Damage == last.Damage && maps.EqualFunc(r.Alarms, last.Alarms, func(Alarm, Alarm) bool { return true })
+	return sameContent && sameAlarms
+}
+
 // followMap stores each version of the map that it sees, and has a stream for each of its groups.
 func (s *shipper) followMap(ctx context.Context) {
 	var storing sync.Mutex // the store must not hold up the following
-	for ok := true; ok; ok = sleep.For(ctx, shipInterval) {
+	confirmedAt := time.Now()
+	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
+		askedAt := time.Now()
 		m, err := s.Nodes.Latest(ctx)
 		switch {
-		case errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err):
+		case mustStop(m, err):
 			s.fail(err)
 		case m.Version == 0 || admin.IsFinal(err):
 			s.troubles.raise(nodesFail, fmt.Errorf("no node gives the map: %w", err))
 		case !s.isOfStore(m):
 			s.fail(errRestored)
 		default:
-			s.followGroups(ctx, m)
+			if s.followGroups(ctx, m); err == nil {
+				confirmedAt = askedAt
+				s.locked(func() { s.followedAt = askedAt })
+			} else if time.Since(confirmedAt) > timing.Recover && ctx.Err() == nil {
+				s.troubles.raise(nodesFail, fmt.Errorf("it cannot tell whether groups have been added: %w", err))
+			}
 			if m.Version > s.state().Setup.MapVersion && storing.TryLock() {
 				s.working.Go(func() {
 					defer storing.Unlock()
@@ -343,6 +262,11 @@ func (s *shipper) followMap(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// mustStop reports whether what [Nodes.Latest] has returned shows that this program or its credential will never do.
+func mustStop(m *clustermap.Map, err error) bool {
+	return errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err)
 }
 
 var errRestored = errors.New("the cluster has been restored, and this store has the logs of another founding: keep it, and name a new store or prefix")
@@ -395,10 +319,13 @@ func (s *shipper) status() admin.BackupStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list(), Program: health.OwnProgram()}
-	status.Place, status.Empty = fmt.Sprintf("%x", sha256.Sum256([]byte(s.Place))), s.written.Number == 0
+	status.Place, status.Empty = s.places()[0], s.written.Number == 0
 	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
 	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
 		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")
+	}
+	if nodes := s.unreached(); len(nodes) > 0 {
+		status.Troubles = append(status.Troubles, fmt.Sprintf("it gets no log from %d of the replicas, such as %s", len(nodes), nodes[0]))
 	}
 	if age := time.Since(status.BaseAt); !status.BaseAt.IsZero() && age > 2*max(s.BaseEvery, DefaultBaseEvery) {
 		status.Troubles = append(status.Troubles, fmt.Sprintf("its newest base is %s old", age.Round(time.Minute)))
