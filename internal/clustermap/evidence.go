@@ -59,7 +59,7 @@ func (m *Map) Stragglers(reports []health.Report) (nodes []protocol.Node) {
 }
 
 // Hidden lists the replicas whose word a job needs, that have given no report, and that their peers say are running.
-// They are the nodes that the job starts or moves, and the leaders of the groups that do its work.
+// They are the nodes that the job starts or moves, and the leaders of the groups that do its work. If none of such a group answers, any may lead.
 func (m *Map) Hidden(reports []health.Report) (nodes []protocol.Node) {
 	answered := map[protocol.Node]bool{}
 	for _, r := range reports {
@@ -76,7 +76,8 @@ func (m *Map) Hidden(reports []health.Report) (nodes []protocol.Node) {
 				linked := peer.Ready && peer.Node.At(node.Site) == node && !peer.Links.Down.Has(node.Site)
 				return linked && (!shifts || peer.Links.Leader.Has(node.Site))
 			}
-			if node.Role.HasLog() && !answered[node] && slices.ContainsFunc(reports, hears) {
+			whollySilent := !slices.ContainsFunc(groupOf(node.Role, node.Group), func(peer protocol.Node) bool { return answered[peer] })
+			if node.Role.HasLog() && !answered[node] && (shifts && whollySilent || slices.ContainsFunc(reports, hears)) {
 				nodes = append(nodes, node)
 			}
 		}

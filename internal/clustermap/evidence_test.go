@@ -48,3 +48,14 @@ func TestOnlyAMinorityCanBeStragglers(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatAJobNeedsIsHiddenIfItsFollowersHearItOrAreSilentToo(t *testing.T) {
+	r, group := newRig(t), groupOf(protocol.Coordinator, 0)
+	must(r.DrainShard(1, r.reports()))
+	r.change = func(report *health.Report) { report.Links.Leader = protocol.SetOf(0) }
+	for _, test := range []struct{ silent, hidden []protocol.Node }{{group[1:3], nil}, {group[:2], group[:1]}, {group, group}} {
+		if r.silent = test.silent; !slices.Equal(r.Hidden(r.reports()), test.hidden) {
+			t.Errorf("with %v silent, %v are hidden", test.silent, r.Hidden(r.reports()))
+		}
+	}
+}

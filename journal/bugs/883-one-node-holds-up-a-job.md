@@ -15,6 +15,7 @@ Both steps let any node that answered object, with no limit.
 The map's leader leaves out the report of such a node after ten seconds, so that it counts as lost. It does so only for nodes at two sites or fewer, or beside a majority that says the shard is empty. See [the decision](../choosing-the-facts.md).
 
 Going through the other steps showed the opposite fault too: a group's leader, or a node that is starting or moving, may be hidden from the map's leader alone. After ten seconds of that, the map's leader hands over.
+At first it did so only on the word of the hidden node's peers, and so never if it could reach none of the group. The test for that had passed once by luck, and CI caught it.
 
 ## What is left
 
