@@ -37,4 +37,4 @@ A follower that was left behind runs on after its shard is removed, as one that 
 ## Attack
 
 A second tester added every kind of node beside two sites that were partly cut off, and each job ended. But with a straggler in one job and a hidden node in another, both waits ran out together, and each leader handed over before it took the step.
-A leader now makes way only once its stragglers have been left out for ten seconds (`TestALeaderGetsPastAStragglerBeforeItMakesWay`). The map still changes its leader every dozen seconds while a job's node is hidden from all its replicas.
+A leader now makes way only once its stragglers have been left out for ten seconds (`TestALeaderGetsPastAStragglerBeforeItMakesWay`). The map still changes its leader every dozen seconds while a job's node is hidden from all its replicas, or a whole group that it needs is down.
