@@ -15,6 +15,7 @@ Both steps let any node that answered object, with no limit.
 The map's leader leaves out the report of such a node after ten seconds, so that it counts as lost. It does so only for nodes at two sites or fewer, or beside a majority that says the shard is empty. See [the decision](../choosing-the-facts.md).
 
 Going through the other steps showed the opposite fault too: a group's leader, or a node that is starting or moving, may be hidden from the map's leader alone. After ten seconds of that, the map's leader hands over.
+At first it did so only on the word of the hidden node's peers, and so never if it could reach none of the group. The test for that had passed once by luck, and CI caught it.
 
 ## What is left
 
@@ -32,3 +33,8 @@ Going through the other steps showed the opposite fault too: a group's leader, o
 ## Cost
 
 A follower that was left behind runs on after its shard is removed, as one that was down does, until the operator stops it.
+
+## Attack
+
+A second tester added every kind of node beside two sites that were partly cut off, and each job ended. But with a straggler in one job and a hidden node in another, both waits ran out together, and each leader handed over before it took the step.
+A leader now makes way only once its stragglers have been left out for ten seconds (`TestALeaderGetsPastAStragglerBeforeItMakesWay`). The map still changes its leader every dozen seconds while a job's node is hidden from all its replicas, or a whole group that it needs is down.
