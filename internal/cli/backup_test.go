@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/seaweed"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -154,6 +155,39 @@ func TestARestoreHasAllThatABackupClaimsAfterItMissedAShardsLife(t *testing.T) {
 		t.Errorf("a restore would lose %d payments, and finds %d shares of others", len(plan.Lost), len(plan.Unclaimed))
 	}
 	c.refused("backup verify --from "+place+" --base "+first, "not sound")
+}
+
+func TestARestartedReplicaKeepsItsLogForABackupThatHasStopped(t *testing.T) {
+	c, coins := startQuiet(t, cluster.Plan{Layout: smallest, Tunables: cluster.Tunables{LogKeptBytes: 1 << 20}})
+	c.run("credential issue backup default")
+	credential, err := c.Config.Credential(protocol.Backup, "")
+	c.check(err)
+	backup, asked := admin.NewBackupClient(c.Config, credential), protocol.Node{Role: protocol.Shard, Site: 2}
+	defer backup.Close()
+	host := func(n protocol.Node) admin.Host { return admin.Host{Node: n, Endpoint: c.Config.Endpoint(n)} }
+	firstEntry := func(n protocol.Node) error {
+		_, err := backup.Run(c.ctx, host(n), admin.Sum, 1, 2)
+		return err
+	}
+	c.await("the replica is asked to keep its log", func() bool { _, err := backup.KeepLog(c.ctx, host(asked), 1); return err == nil })
+	c.Kill(asked)
+	c.check(c.Restart(asked))
+	c.await("two replicas give their first entry", func() bool { return firstEntry(asked) == nil && firstEntry(asked.At(3)) == nil })
+
+	pay := func() {
+		made, _ := c.send(c.payment(coins, len(coins), noteValue), c.key)
+		coins = made()
+	}
+	payments := 0
+	for ; firstEntry(asked.At(3)) == nil; payments++ {
+		pay()
+	}
+	for range payments / 2 { // since replicas trim their logs at different times
+		pay()
+	}
+	if err := firstEntry(asked); err != nil {
+		t.Errorf("after %d payments, the replica that was asked gives %v", payments*3/2, err)
+	}
 }
 
 func TestABackupToS3IsCarriedOnVerifiedAndPruned(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ type backupSource struct {
 	node    *node
 	limiter *rate.Limiter
 	askedAt atomic.Pointer[time.Time] // for the span of the log
+	notedAt sync.Map                  // by backup, when its hold was last written down
 }
 
 func (b *backupSource) init(n *node) {
@@ -58,6 +60,7 @@ func borrow[T any](b *backupSource, f func(replicaRole, directory.Lender) (T, er
 
 func (b *backupSource) KeepLog(backup string, stored uint64) (directory.Span, error) {
 	b.askedAt.Store(new(time.Now()))
+	b.noteHold(backup)
 	return borrow(b, func(_ replicaRole, l directory.Lender) (directory.Span, error) { return l.KeepLog(backup, stored) })
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// logLease is how long the log is kept for a backup that is silent. [Config.LogBytes] bounds it too.
-	logLease = 24 * time.Hour
+	// LogLease is how long the log is kept for a backup that is silent. [Config.LogBytes] bounds it too.
+	LogLease = 24 * time.Hour
 	// fileLease is how long a checkpoint is kept for a backup that reads none of it.
 	fileLease = 2 * time.Minute
 	// maxBorrowers bounds the backups for which anything is kept. The one that has been silent longest makes way.
@@ -41,7 +41,7 @@ type Span struct {
 	Leads bool   `json:"leads"`
 }
 
-// A borrower is a backup, and what is kept for it. A restart forgets it.
+// A borrower is a backup, and what is kept for it. A restart forgets it, so the node asks for the log again in its name.
 type borrower struct {
 	name       string
 	stored     uint64 // the index up to which it needs no log
@@ -77,7 +77,7 @@ func (all borrowers) blobs(now time.Duration) (kept []storage.Blob) {
 func (all borrowers) storedByAll(now time.Duration) uint64 {
 	least := uint64(storage.MaxPosition)
 	for _, b := range all {
-		if now-b.heardAt < logLease {
+		if now-b.heardAt < LogLease {
 			least = min(least, b.stored)
 		}
 	}
