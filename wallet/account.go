@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"time"
 
-	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
@@ -44,6 +43,7 @@ const (
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
 	keyTable     = 'k' // a caller's key → keyUse, or only the ref of the payment that was made under it
 	batchTable   = 'j' // a list's key, a zero byte, number → the ref of that batch's latest payment
+	listsTable   = 'y' // → lists
 	saleTable    = 'u' // a request's address, digest → the ref of one of its refunds
 
 	tokenTable      = 't' // payment id, index → takenToken
@@ -133,27 +133,6 @@ func (a account) setAuthority(next money.Authority) {
 	a.setOwner(o)
 }
 
-// noteStaleAt moves StaleAt on, if the wallet is stale.
-func (a account) noteStaleAt(now time.Time) {
-	o, _ := a.owner()
-	if a.mayPay() != nil && o.StaleAt < now.Unix() {
-		o.StaleAt = now.Unix()
-		a.setOwner(o)
-	}
-}
-
-// date moves StaleAt on to the cluster's time, if the wallet is stale, or was accepted before it had heard that time.
-func (a account) date(info client.Info) {
-	o, _ := a.owner()
-	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
-		a.other(DefaultOwner).date(info)
-	}
-	if stale := a.mayPay() != nil; stale || o.Undated {
-		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
-		a.setOwner(o)
-	}
-}
-
 func (a account) totals() (t totals) {
 	row := a.tx.Get(a.key(balanceTable))
 	if row != nil && row[0] == packed { // without allocating, since a payment reads it a dozen times
@@ -196,6 +175,8 @@ type entry struct {
 	Key      string `json:"key,omitempty"`
 	Note     string `json:"note,omitempty"`
 	Payer    string `json:"payer,omitempty"`
+	// Digest is that of its receipt's ref. It is zero in a row of an earlier release.
+	Digest money.Digest `json:"digest,omitzero"`
 }
 
 // gain makes a coin spendable, unless the account has held it before. It is the only way in, but for the change of a transfer.
