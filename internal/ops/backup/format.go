@@ -38,6 +38,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -48,7 +49,7 @@ import (
 const format = 1
 
 const (
-	indexFolder   = "index"
+	indexFolder   = store.IndexFolder
 	objectsFolder = "objects"
 	prunedFolder  = "pruned"
 	numberDigits  = 12
@@ -141,7 +142,7 @@ type Record struct {
 	Base      BaseRef       `json:"base,omitzero"` // the newest
 	// Gap says what the logs lack since that base, if anything.
 	Gap string `json:"gap,omitempty"`
-	// Damage names an object that the backup has found damaged, until a new base has left it behind.
+	// Damage is the text of a [Damage] that the backup has found, until a new base has left it behind.
 	Damage string `json:"damage,omitempty"`
 	// Alarms has, by their kinds, those that a restart must not end.
 	Alarms map[string]Alarm `json:"alarms,omitempty"`

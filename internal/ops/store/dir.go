@@ -16,6 +16,9 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
+// IndexFolder is made by the store's backup, so it shows whose the store is, even in a directory of root's.
+const IndexFolder = "index"
+
 // So much is written or listed between signs of progress.
 const (
 	stepBytes = 1 << 20
@@ -124,9 +127,12 @@ func (f files) giveToOwner(name string) {
 	if os.Geteuid() != 0 {
 		return
 	}
-	if info, err := f.root.Stat("."); err == nil {
-		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
-			_ = f.root.Lchown(name, int(owner.Uid), int(owner.Gid)) // a file system that refuses this picks its files' owners itself
+	for _, model := range []string{IndexFolder, "."} {
+		if info, err := f.root.Stat(model); err == nil {
+			if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+				_ = f.root.Lchown(name, int(owner.Uid), int(owner.Gid)) // a file system that refuses this picks its files' owners itself
+				return
+			}
 		}
 	}
 }

@@ -131,6 +131,15 @@ func TestNoStoreIsBegunWhereAFileSystemShouldBeMounted(t *testing.T) {
 	}
 }
 
+func TestALinkDoesNotHideABareMountPoint(t *testing.T) {
+	point, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	must(0, os.Symlink(point, link))
+	host := fstest.MapFS{"etc/fstab": {Data: []byte("/dev/b " + point)}, "proc/self/mounts": {Data: []byte("/dev/a /")}}
+	if checkMounted(host, filepath.Join(link, "new", "store")) == nil {
+		t.Error("a store may be begun there")
+	}
+}
+
 func TestAllWaysOfWritingAPlaceHaveOnePlainName(t *testing.T) {
 	t.Chdir("/")
 	for want, places := range map[string][]string{"file:///mnt/k": {"/mnt/k/", " file:///mnt//k", "./mnt/k"}, "s3://bucket/k": {"s3://bucket/k/"}, "s3://bucket": {"s3://bucket/"}} {

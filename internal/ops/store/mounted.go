@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -12,23 +13,28 @@ import (
 // first start. A host that lacks either table passes.
 func checkMounted(host fs.FS, path string) error {
 	mounted := mountPoints(host, "proc/self/mounts")
-	if len(mounted) == 0 {
-		return nil
+	path, err := filepath.Abs(path)
+	if err != nil || len(mounted) == 0 {
+		return err
 	}
 	for _, point := range mountPoints(host, "etc/fstab") {
-		if isBelow(path, point) && !slices.Contains(mounted, point) {
-			if target, err := filepath.EvalSymlinks(point); err != nil || !slices.Contains(mounted, target) {
-				return fmt.Errorf("/etc/fstab lists %s, but nothing is mounted there, so the store would be on this host's own disk: mount its file system", point)
-			}
+		if slices.Contains(mounted, point) {
+			continue // and is not looked at, since it may hang
+		}
+		target := resolved(point)
+		if filepath.IsAbs(point) && strings.HasPrefix(resolved(path)+"/", target+"/") && !slices.Contains(mounted, target) {
+			return fmt.Errorf("/etc/fstab lists %s, but nothing is mounted there, so the store would be on this host's own disk: mount its file system", point)
 		}
 	}
 	return nil
 }
 
-// isBelow reports whether a path is a directory other than the root, or is in it.
-func isBelow(path, dir string) bool {
-	path, err := filepath.Abs(path)
-	return err == nil && strings.HasPrefix(path+"/", dir+"/")
+// resolved follows the links in as much of a path as exists.
+func resolved(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
+		return cmp.Or(target, path)
+	}
+	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }
 
 func mountPoints(host fs.FS, table string) (points []string) {

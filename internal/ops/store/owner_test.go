@@ -26,3 +26,16 @@ func TestWhatRootWritesBelongsToTheStoresOwner(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestInADirectoryOfRootsTheStoresOwnerIsThatOfItsIndex(t *testing.T) {
+	const user = 65534
+	root := t.TempDir()
+	must(0, os.Mkdir(filepath.Join(root, "index"), 0o700))
+	must(0, os.Chown(filepath.Join(root, "index"), user, user))
+	must(0, must(Open(root, S3Options{}, false)).Put(t.Context(), "pruned/1", nil))
+	for _, name := range []string{"pruned", "pruned/1"} {
+		if owner := must(os.Stat(filepath.Join(root, name))).Sys().(*syscall.Stat_t); owner.Uid != user {
+			t.Errorf("%s belongs to %d", name, owner.Uid)
+		}
+	}
+}
