@@ -171,7 +171,13 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.dropRevoked()
-	if status.Empty && slices.ContainsFunc(h.all, func(b *heardBackup) bool { return b.Name == id.Name && b.Place == status.Place }) {
+	mayHaveBeenHere := func(b *heardBackup) bool {
+		if b.Store == "" { // it is only awaited, so its store may have been anywhere
+			return b.Serial == id.Serial
+		}
+		return b.Name == id.Name && b.Place == status.Place
+	}
+	if status.Empty && slices.ContainsFunc(h.all, mayHaveBeenHere) {
 		return nil, false, ErrOtherStore
 	}
 	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool {

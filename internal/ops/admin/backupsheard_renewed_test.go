@@ -75,7 +75,13 @@ func TestADeadBackupIsStillMissedAfterARotationOrANewFoundingOfTheMap(t *testing
 	if _, _, err := h.hear(pki.Identity{Name: "default", Serial: "new"}, BackupStatus{Store: "bare", Place: "here", Empty: true}); !errors.Is(err, ErrOtherStore) {
 		t.Errorf("after a rotation, a store that has vanished gives %v", err)
 	}
-	want("after a new founding", start(clustermap.FirstVersion(1)), "new")
+	refounded := start(clustermap.FirstVersion(1))
+	want("after a new founding", refounded, "new")
+	for _, serial := range []string{"new", "issued since"} {
+		if _, _, err := refounded.hear(pki.Identity{Name: "default", Serial: serial}, BackupStatus{Store: "bare", Place: "here", Empty: true}); errors.Is(err, ErrOtherStore) != (serial == "new") {
+			t.Errorf("after a new founding, an empty store gives the credential %q %v", serial, err)
+		}
+	}
 	change("new")
 	want("once its last credential is revoked", h)
 }

@@ -97,7 +97,8 @@ func (s *shipper) followFromBase(ctx context.Context) (err error) {
 	return err
 }
 
-var errStoreGone = errors.New("the store is empty, but the cluster remembers that this backup has written to it: mount its file system. To begin afresh, name another directory or prefix")
+var errStoreGone = errors.New("the store is empty, but the cluster says that this backup may have written to it: mount its file system. " +
+	"To begin afresh, name another directory or prefix. If the map has been founded again since this backup last ran, issue it a new credential instead")
 
 // mayBegin waits until the map's replicas say whether this backup has had a store at this place. A store on a file
 // system that is not mounted looks empty, and one that was begun there would vanish under the mount.
