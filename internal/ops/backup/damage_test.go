@@ -113,7 +113,7 @@ func TestADamagedVolumeAmongManyIsCopiedAgainEvenAfterARestart(t *testing.T) {
 		nodes.unbalanced.Store(true)
 		r.store.alter(r.lastVolume())
 		time.Sleep(8 * second)
-		if kill(); !must(r.reader().OpenSource(r.t.Context(), 0, nil)).WholeUpTo().IsZero() {
+		if kill(); !must(r.reader().SourceAt(r.t.Context(), r.newest())).WholeUpTo().IsZero() {
 			r.t.Error("the store claims payments, though its only base is damaged")
 		}
 		r.shipFrom(&archive{rig: r}, time.Hour)
@@ -121,6 +121,27 @@ func TestADamagedVolumeAmongManyIsCopiedAgainEvenAfterARestart(t *testing.T) {
 		must(Prune(r.t.Context(), r.reader(), r.credential, time.Now()))
 		r.wantWhole()
 	})
+}
+
+func TestAStoreIsSoundAgainOnceWhatWasMissedIsPutBack(t *testing.T) {
+	for _, pick := range []func(*rig) string{(*rig).lastVolume, func(r *rig) string { return numbered(indexFolder, r.newest().Number) }} {
+		withRig(t, func(r *rig) {
+			nodes, ctx := &archive{rig: r}, r.t.Context()
+			kill := r.shipFrom(nodes, time.Hour)
+			time.Sleep(8 * second)
+			nodes.unbalanced.Store(true)
+			name := pick(r)
+			content := must(r.store.Get(ctx, name))
+			must(0, r.store.Delete(ctx, name))
+			time.Sleep(8 * second)
+			kill()
+			r.wantTrouble(name)
+			must(0, r.store.Put(ctx, name, content))
+			if r.wantWhole(); must(r.reader().SourceAt(ctx, r.newest())).WholeUpTo().IsZero() {
+				r.t.Errorf("with %s put back, the store claims nothing", name)
+			}
+		})
+	}
 }
 
 func TestAMissingVolumeIsNoticedOutOfItsTurn(t *testing.T) {

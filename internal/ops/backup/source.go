@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -63,9 +64,29 @@ func (r Reader) OpenSource(ctx context.Context, wanted uint64, endBefore []strin
 	return r.sourceAt(ctx, newest.Record, wanted, unused)
 }
 
-// SourceAt returns the source that ends with a record, from that record's base.
+// SourceAt returns the source that ends with a record, from that record's base. It is for a caller that will not read
+// the objects itself, so it also counts any damage that the backup has found, unless that has been mended.
 func (r Reader) SourceAt(ctx context.Context, newest Record) (*Source, error) {
-	return r.sourceAt(ctx, newest, 0, nil)
+	s, err := r.sourceAt(ctx, newest, 0, nil)
+	if name, _, damaged := strings.Cut(newest.Damage, " "); err == nil && damaged && !r.isSound(ctx, name) {
+		s.lack("the backup has found that " + newest.Damage)
+	}
+	return s, err
+}
+
+// isSound reports whether a name is that of a record or an object which reads as it should.
+func (r Reader) isSound(ctx context.Context, name string) bool {
+	number, _ := numberIn(name)
+	if name == numbered(indexFolder, number) {
+		_, err := r.record(ctx, number)
+		return err == nil
+	}
+	ref := Ref{Number: number}
+	if _, sum, _ := strings.Cut(wholeName(name), "-"); ref.Sum.UnmarshalText([]byte(sum)) != nil {
+		return false
+	}
+	_, err := r.object(ctx, ref)
+	return err == nil
 }
 
 // sourceAt returns the source that ends with a record, and before some runs. It empties the set of their names.
@@ -96,9 +117,6 @@ func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unus
 			delete(unused, run.Object.String())
 		}
 		s.takeWord(record, logs)
-	}
-	if newest.Damage != "" && s.Base == newest.Base {
-		s.lack("the backup has found that " + newest.Damage)
 	}
 	if err := s.addUnseen(ctx, r, logs); err != nil {
 		return nil, err
