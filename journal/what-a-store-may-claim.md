@@ -17,7 +17,7 @@ A store said that it had all payments, and its restore lost four fifths of them 
 
 ## The choice
 
-The last, with the backup's time bounded by when it last heard the map. A shard's number is never used twice once it has worked, so two maps show every shard that was removed between them.
+The last, with the backup's time bounded by when it last heard the map, and by the groups' own word that they go by no later one. A shard's number is never used twice once it has worked, so two maps show every shard that was removed between them.
 Coordinators are never removed.
 
 A shard that was called off before it worked leaves a hole in the numbers if a later one was added beside it. The map's last 16 jobs tell such a hole from a shard. Beyond those it counts as a gap, which costs one base.

@@ -61,7 +61,9 @@ func borrow[T any](b *backupSource, f func(replicaRole, directory.Lender) (T, er
 func (b *backupSource) KeepLog(backup string, stored uint64) (directory.Span, error) {
 	b.askedAt.Store(new(time.Now()))
 	b.noteHold(backup)
-	return borrow(b, func(_ replicaRole, l directory.Lender) (directory.Span, error) { return l.KeepLog(backup, stored) })
+	span, err := borrow(b, func(_ replicaRole, l directory.Lender) (directory.Span, error) { return l.KeepLog(backup, stored) })
+	span.MapVersion = b.node.Cluster.Map().Version
+	return span, err
 }
 
 func (b *backupSource) ReadLog(after, through uint64, maxBytes int64) (storage.Run, error) {

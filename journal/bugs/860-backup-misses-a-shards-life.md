@@ -30,3 +30,7 @@ The other tests are `TestAStoreThatMissedAShardsWholeLifeClaimsNothingUntilItsNe
 ## Cost
 
 While the map has no leader, the backup copies on, but counts as behind and completes no base. It asks for the map twice a second, and not once. `backup status` reads the index since the newest base, which is about 3,600 records.
+
+## The attack on the fix
+
+An outside test tried an addition that was called off, a stale stored map, and a map on old disks. Nothing was lost. A map that the groups no longer obey did get past: see [872](872-backup-stays-on-an-old-map.md).

@@ -30,3 +30,8 @@ The tests are `TestNothingIsWrittenOrMissedWhereTheStoreIsNot`, `TestABackupWrit
 
 Each write takes one more small read. No store can be begun while three replicas of the map are away. Symbolic links may not lead out of a store, and a listing now looks at each file.
 Nothing can tell that a very first start was meant for a file system which no table lists. If that is mounted later, the backup raises its alarm.
+
+## The attack on the fix
+
+An outside test got past it twice. A symbolic link hid the mount point from the check of `/etc/fstab`, which now follows links (`TestALinkDoesNotHideABareMountPoint`).
+The other way was a new founding of the map: see [871](871-rotation-forgets-a-dead-backup.md).

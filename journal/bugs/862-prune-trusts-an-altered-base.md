@@ -21,3 +21,9 @@ The tests are `TestPruningRemovesNothingIfWhatWouldStayIsAltered`, `TestARestart
 Pruning reads a whole base, with its volumes. An alarm for damage lasts its day, and nothing ends it sooner.
 
 A store that has lost everything after some moment is, byte for byte, that of a backup which stopped then, so no check without the cluster can tell. What it claims is true, and a backup that carries it on copies the rest again or notes a gap.
+
+## The attack on the fix
+
+An outside test damaged 60 files in turn, and no pruning removed anything needed. It found a new fault: once the backup had missed an object, `verify` refused the store even after that was put back.
+`verify` and a restore now go by what they read, and `backup status` reads that object again (`TestAStoreIsSoundAgainOnceWhatWasMissedIsPutBack`).
+A slow copy of a running store now fails `verify`, since its index does lack its end. That stays, and the manual says so.

@@ -19,3 +19,7 @@ The tests are `TestABackupIsBehindWhileItsReplicasHaveSavedMoreThanTheyHaveAppli
 ## Cost
 
 Under load the backup reports about half a second more of lag. A replica of 1bac1a95 tells only what it has applied, and is judged by that.
+
+## The attack on the fix
+
+It was only read, and nothing was found.

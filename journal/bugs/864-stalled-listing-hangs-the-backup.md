@@ -19,3 +19,7 @@ The test is `TestEveryCallEndsOnceItStallsButNotWhileItGetsOn`. The outside test
 ## Cost
 
 A backup whose first listing stalls exits, for its supervisor to start it again.
+
+## The attack on the fix
+
+The outside test was run again, and held.

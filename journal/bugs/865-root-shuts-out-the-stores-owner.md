@@ -18,3 +18,7 @@ The test is `TestWhatRootWritesBelongsToTheStoresOwner`. The outside test holds.
 ## Cost
 
 None. Files that root wrote with 1bac1a95 still need a `chown`.
+
+## The attack on the fix
+
+An outside test found the same fault in a directory that is root's and open to a group. The owner is now that of the index, if there is one (`TestInADirectoryOfRootsTheStoresOwnerIsThatOfItsIndex`).

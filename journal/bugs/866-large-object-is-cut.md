@@ -18,3 +18,7 @@ The tests are `TestNoObjectIsCutShort` and `TestAnObjectMayBeLargerThanTheStoreA
 ## Cost
 
 1bac1a95 cannot read an object in parts, as it could not read it whole.
+
+## The attack on the fix
+
+An outside test grew files to 70 MB, and found nothing. No real backup has written an object in parts.

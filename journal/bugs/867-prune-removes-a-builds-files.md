@@ -18,3 +18,7 @@ The tests are `TestPruningSparesWhatABuildUses` and `TestABuildThatWasPrunedBefo
 ## Cost
 
 The files of builds that were dropped are kept too.
+
+## The attack on the fix
+
+An outside test built from an older base on S3, pruned and fetched, and lost nothing. Its run was probably too short to share sealed outcomes.

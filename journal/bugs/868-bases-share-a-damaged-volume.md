@@ -18,3 +18,7 @@ The tests are `TestADamagedVolumeAmongManyIsCopiedAgainEvenAfterARestart` and `T
 ## Cost
 
 Each pass lists the store's objects. With years of volumes an altered one still waits for its turn, unless the operator removes the object that `verify` names.
+
+## The attack on the fix
+
+It was not tried with real volumes. A missing object was noticed within 7 s.

@@ -17,3 +17,7 @@ It is complete if the index says that it ended, with no gap. The test is `TestTh
 ## Cost
 
 None.
+
+## The attack on the fix
+
+An outside test drained a shard under the backup. Its log was called complete, and the restore lost nothing.

@@ -17,3 +17,7 @@ They get time for the longest round trip over which payments go on. The test is 
 ## Cost
 
 A site that comes back is noticed up to 2 s later. A base that is killed still starts afresh.
+
+## The attack on the fix
+
+None was made, since the machine could not delay packets.

@@ -19,3 +19,8 @@ The test is `TestADeadBackupIsStillMissedAfterARotationOrANewFoundingOfTheMap`. 
 ## Cost
 
 After `refound-map`, a credential that was issued and never used raises the alarm until it is revoked. A backup is still forgotten if it stays dead while all five replicas of the map are moved or given new disks.
+
+## The attack on the fix
+
+An outside test found that the new replicas said "no store was here" of a backup that they only awaited, so it began one on a bare mount point. They now refuse that credential any empty store.
+One lead stays open: after a new founding, a live backup ends the wait for a dead one whose credential has the same name.

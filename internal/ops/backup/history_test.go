@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -23,9 +24,10 @@ import (
 type world struct {
 	*rig
 	// These are under the rig's lock.
-	truth   *clustermap.Map
-	mapAway bool
-	lives   map[Group]life
+	truth    *clustermap.Map
+	mapAway  bool
+	mapStale bool // replicas that the groups no longer obey answer for the map
+	lives    map[Group]life
 }
 
 // A life has no end while the group is in the map.
@@ -43,7 +45,7 @@ func (w *world) Latest(context.Context) (_ *clustermap.Map, err error) {
 	w.set(func() {
 		if w.mapAway {
 			err = errors.New("no replica of the map answers")
-		} else {
+		} else if !w.mapStale {
 			w.Adopt(w.truth)
 		}
 	})
@@ -55,7 +57,16 @@ func (w *world) KeepLog(ctx context.Context, h admin.Host, stored uint64) (direc
 	if w.set(func() { l = w.lives[Group{h.Role, h.Group}] }); !l.to.IsZero() && time.Since(l.to) > admin.LingerTime {
 		return directory.Span{}, syscall.ECONNREFUSED
 	}
-	return w.rig.KeepLog(ctx, h, stored)
+	span, err := w.rig.KeepLog(ctx, h, stored)
+	w.set(func() {
+		if w.mapStale { // otherwise they stand for an earlier release, which names no version
+			span.MapVersion = w.truth.Version
+		}
+		if h.Site == 0 {
+			span.MapVersion = math.MaxUint64 // one site's word must stop nothing
+		}
+	})
+	return span, err
 }
 
 func (w *world) addShard() (number uint16) {
@@ -190,6 +201,22 @@ func TestAStoreThatMissedAShardsWholeLifeClaimsNothingUntilItsNextBase(t *testin
 			})
 		})
 	}
+}
+
+func TestABackupClaimsNothingByAMapThatTheGroupsHaveLeftBehind(t *testing.T) {
+	withRig(t, func(r *rig) {
+		w := newWorld(r)
+		r.shipFrom(w, 4*second)
+		w.watch(6 * second)
+		w.set(func() { w.mapStale = true })
+		w.addShard()
+		w.watch(14 * second)
+		r.wantTrouble("cluster.toml")
+		w.set(func() { w.mapStale = false })
+		if claim := w.watch(8 * second); time.Since(claim) > 5*second {
+			r.t.Errorf("in the end it claims all payments up to %s", claim)
+		}
+	})
 }
 
 func TestNoBaseIsTakenByAMapThatMayBeOld(t *testing.T) {

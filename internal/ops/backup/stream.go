@@ -47,6 +47,7 @@ type stream struct {
 type goal struct {
 	at             time.Time
 	index, claimed uint64
+	mapVersion     uint64 // that two of the replicas went by. It may have groups that an earlier one lacks.
 }
 
 // A replica is how one of a group's five last answered.
@@ -265,9 +266,10 @@ func (st *stream) addGoal() {
 	}
 	applied := ascending(replicas, func(r replica) uint64 { return r.Applied })
 	saved := ascending(replicas, func(r replica) uint64 { return max(r.Saved, r.Applied) })
+	versions := ascending(replicas, func(r replica) uint64 { return r.MapVersion })
 	askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
 	// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
-	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1]}
+	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1], versions[len(versions)-2]}
 	st.locked(func() { st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g) })
 }
 
@@ -277,10 +279,13 @@ func (st *stream) reach(stored uint64) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for i, g := range slices.Backward(st.goals) {
-		if g.index <= stored {
+		if g.index <= stored && g.mapVersion <= st.followed.Version {
 			st.currentAt, st.claimed, st.goals = g.at, g.claimed, st.goals[i+1:]
 			return
 		}
+	}
+	if len(st.goals) > 0 && st.goals[0].mapVersion > st.followed.Version && time.Since(st.goals[0].at) > timing.Recover {
+		st.troubles.raise(nodesFail, fmt.Errorf("%s goes by a later map than this backup can get: if the map was founded again, restart the backup with the new cluster.toml", st.group))
 	}
 }
 

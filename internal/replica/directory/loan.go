@@ -39,6 +39,8 @@ type Span struct {
 	// A replica of an earlier release says 0.
 	Saved uint64 `json:"saved"`
 	Leads bool   `json:"leads"`
+	// MapVersion is that of the map which the replica's node goes by. The node fills it in, unless it is of an earlier release.
+	MapVersion uint64 `json:"map_version"`
 }
 
 // A borrower is a backup, and what is kept for it. A restart forgets it, so the node asks for the log again in its name.
@@ -101,7 +103,7 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 	}
 	s := l.host.RaftState()
 	_, last := l.log.Bounds()
-	return l.log, Span{l.logBase.Index, s.Applied.Index, last.Index, s.Leads}, nil
+	return l.log, Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads}, nil
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
