@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// logLease is how long the log is kept for a backup that is silent. [Config.LogBytes] bounds it too.
-	logLease = 24 * time.Hour
+	// LogLease is how long the log is kept for a backup that is silent. [Config.LogBytes] bounds it too.
+	LogLease = 24 * time.Hour
 	// fileLease is how long a checkpoint is kept for a backup that reads none of it.
 	fileLease = 2 * time.Minute
 	// maxBorrowers bounds the backups for which anything is kept. The one that has been silent longest makes way.
@@ -39,9 +39,11 @@ type Span struct {
 	// A replica of an earlier release says 0.
 	Saved uint64 `json:"saved"`
 	Leads bool   `json:"leads"`
+	// MapVersion is that of the map which the replica's node goes by. The node fills it in, unless it is of an earlier release.
+	MapVersion uint64 `json:"map_version"`
 }
 
-// A borrower is a backup, and what is kept for it. A restart forgets it.
+// A borrower is a backup, and what is kept for it. A restart forgets it, so the node asks for the log again in its name.
 type borrower struct {
 	name       string
 	stored     uint64 // the index up to which it needs no log
@@ -77,7 +79,7 @@ func (all borrowers) blobs(now time.Duration) (kept []storage.Blob) {
 func (all borrowers) storedByAll(now time.Duration) uint64 {
 	least := uint64(storage.MaxPosition)
 	for _, b := range all {
-		if now-b.heardAt < logLease {
+		if now-b.heardAt < LogLease {
 			least = min(least, b.stored)
 		}
 	}
@@ -101,7 +103,7 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 	}
 	s := l.host.RaftState()
 	_, last := l.log.Bounds()
-	return l.log, Span{l.logBase.Index, s.Applied.Index, last.Index, s.Leads}, nil
+	return l.log, Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads}, nil
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
