@@ -23,7 +23,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | leaders | [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
 | replication | [restarts](anchors.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
 | memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
-| changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
+| changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
 | speed | [one batch interval](one-interval.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
 | measuring | [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md) | |
 | testing | [the simulator](simulator.md), [testing the restart rule](testing-the-restart-rule.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
@@ -38,6 +38,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - Others have read [the changes to replication](replication-review.md), and tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
 - The last reviews were of [the coin key, audits, wallets and P-256](last-review.md), of [failover and flow control](failover-review.md), and [a newcomer's trial](newcomer-trial.md).
 - The designs of [the stamps](stamps-review.md), [format 3](format-review.md) and [the restore](restore-review.md) were reviewed before they were built.
+- [The open leads](open-leads.md) are suspicions that nobody has yet shown or refuted.
 - [The documents' caveats](caveats.md) each have a verdict.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
 - [The bugs from 44 on](bugs) have a file each, and one page sums up [what their fixes cost](costs-of-the-fixes.md).
@@ -56,4 +57,5 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The peak, before and after the one queue](runs/after-the-one-queue.md).
 - [The brief's full size](runs/full-size.md) and [millions of payments a second](runs/millions.md), on separate machines.
 - [The peak, before and after the work on failovers](runs/after-the-failover-work.md).
+- [The peak, before and after the fixes to 1bac1a95](runs/after-1bac1a95.md).
 - [An hour at full size](runs/hour.md), and [changes and recoveries under load](runs/changes-and-recovery.md).

@@ -1,13 +1,78 @@
 # The promises, and how each last fared
 
-2027-01-08. Current.
+2027-01-09. Current.
 
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `1bac1a95`
+
+**This is the latest check.** It is of the release, and came before the fixes from number 800 on. Its ids are those of the 162 promises that were listed at that commit, and K and X name that list's bugs. The older checks below use other ids.
+
+One outside test recorded 83,904 confirmed payments in 24 runs, under kills, pauses, cuts, changes and spread leaders, and judged the record with a checker of its own, which caught a planted double spend.
+**No run lost a confirmed payment, spent a coin twice or changed a final answer.** It had 25 to 50 real processes on four cores, mostly at 5 to 45 payments a second, with their data in memory.
+
+| ids | verdict | evidence |
+|---|---|---|
+| B1, B2, B3, B5, B7, S2, S3, S5, S7, PR1 | kept | The record: each coin's spenders are counted, all answers compared, and look-ups checked for linearizability. The audit is not the evidence. |
+| B4, S6 | kept | 326 audits fit a prefix of the recorded mints and redeems, and each run's last fits its coins. `RunAudit` only, not the command. |
+| B6, S10 | kept | With one of two coordinators or shards lacking a majority, about half or a fifth of one-coin payments settled. The rest got "try again". |
+| B8 | kept | A leader killed in a burst of 50,000. Only 5,550 were then in doubt. All ended within 4.3 s. |
+| B9, W3 | broken | Known. K84: over 55 s after a site's loss at round trips of 3.95 s, and 32.5 s at 2 s. K85: 36 s. Otherwise under 7 s on enough cores. |
+| S1, F1 | kept | Kills, pauses, cuts and reboots, of up to five sites. No fault lost unsynced writes. |
+| S4, PR6 | kept | 18 kinds of bad payment at five sites, forged copies, and clauses out of bounds. Not a look-up under a missing key version. |
+| S8 | kept | By the agreed time, as docs/protocol.md defines `now`. By true time, 20 payments were admitted 8 s late in one run. |
+| S9 | kept | With a trial's retention of 14 s: 17,493 "too old", none early, and no answer changed. |
+| S12 | kept | Rivals and rings in every full load. No coin was locked at any run's end. |
+| W1 | broken | Weak evidence: 2.17 and 2.24 s with spread leaders around the loss of two sites, and 3.8 s in a harsher plan. The cores were scarce (K79, K81). |
+| W2, A1 | broken | A slow clock counted as spare. With right clocks and enough cores, W2's worst was 5.5 s. |
+| W4 | kept | All five rebooted with anchors in `data`, and three returned: 3.4 s. All killed: 3.7 s. |
+| W5 | kept | Silent leaders only. |
+| W7 | broken | [Bug 914](bugs/914-audit-behind-a-stuck-move.md). |
+| F2 | kept | Two sites wiped, or put back from `cp -a`, during a move, an addition and a drain. No damage was tried. |
+| F3 | kept | Two away and two rebooted: payments waited, and `vouch --site` ended it. No barred replica. |
+| F6 | kept | Three wiped replicas of a shard: it stayed stopped for the 20 s watched. Not the second unpacking. |
+| F8 | kept | One slow clock alone (the runs of A1). Two wrong clocks only on a build with a settable clock. Not three. |
+| F9 | broken | A wider K84: a step to round trips of 3.9 s alone cost both groups their leaders for over 30 s, and payments took 54 s. The money was safe, as with 5% loss. |
+| F14 | kept | Checkers killed, paused and cut off. No name server. |
+| C1 | kept | The five guarantees, under added, drained and called-off shards and added coordinators, with faults and spread leaders. But see bug 851, X22 and X23. |
+| C2 | kept | Two sites killed, vanished or wiped, or all killed, at the swap of a move to another host. Not a whole site's move. |
+| C5 | kept | Only that payments go on, and nodes restart, with no map replica. Not `refound-map`. |
+| C6 | kept | Only drains and moves beside an unsound replica. |
+| C7 | kept | Every job ended after its faults, and call-offs worked. One poll of the map failed on starved cores. Not `--dry-run` or the limits. |
+| C9 | kept | Checkers added and removed. No new validator was started. |
+| A2 | broken | Known, X35: critical while 187 payments took up to 1.03 s. |
+| PR2 | kept | Each `Send` ended in a final answer that fits the record. No deadline or `Close`. |
+| PR7 | kept | Both formats, P-256 keys and clauses, in the record. |
+| PR9, RT7 | broken | Bugs 851 and 852. |
+| RT1 | kept | The core's part: of a capture and a reclaim, never both. No wallet. |
+| RT4 | kept | The core's part: only confirmed payments had attestations. |
+| B10, B11, S11, W6, W8, W9 | not tried | Need other machines or other kinds of test. |
+| F4, F5, F7, F10, F11, F12, F13, C3, C4, C8, A3, A4, A5, A6, A7, A8 | not tried | Some were met in passing, and not judged. |
+| PR3, PR4, PR5, PR8, PR10, PR11, PR12, RT2, RT3, RT5, RT6, RT8 | not tried | The record does not judge them. |
+| WL1, WL2, WL3, WL4, WL5, WL6, WL7, WL8, WL9, WL10, WL11, WL12, WL13, WL14, WL15 | not tried | Outside this record. |
+| SV1, SV2, SV3, SV4, SV5, SV6, SV7, SV8, SV9, SV10 | not tried | Outside this record. |
+| I1, I2, I3, I4, I5, I6, I7, I8 | not tried | Outside this record. |
+| BK1, BK2, BK3, BK4, BK5, BK6 | not tried | Outside this record. |
+| RS1, RS2, RS3, RS4, RS5, RS6, RS7, RS8, RS9 | not tried | Outside this record. |
+| U1, U2, U3, U4, U5, U6, U7 | not tried | Outside this record. |
+| CT1, CT2, CT3, CT4, CT5, CT6 | not tried | Outside this record. |
+| SE1, SE2, SE3, SE4, SE5, SE6, SE7, SE8, SE9, SE10 | not tried | Outside this record. |
+| N1, N2, N3, N4, N5, N6, N7, N8 | not tried | Outside this record. |
+
+Three other outside tests judged promises by single trials. Where they differ from that table, "broken" stands.
+
+| test of | broken | kept, as far as tried |
+|---|---|---|
+| disks, anchors and clocks | S1, S3, S9, B5, B9, C1, C4, F1, F3, F8, F11, F13, A1, A2, A6, A7, W4 | B1 to B4, F2, F10, F12, C2, C7 |
+| clients and connectors | PR4, RS6, RS7, WL2, WL3, WL4, WL9, WL11, SV2 to SV5, SV7, SV8, SV10, RT3, RT5 | WL1, WL6, SV1, SV6, N4, PR12 |
+| the operator's tools | BK1, BK2, BK5, RS2, RS9, A1, A2, A6, A7, N1, N2 | RS1, RS3, RS5, RS8, BK3, BK6, A8, CT1, CT3, I3, I6, U1, U7 |
+
+[The open leads](open-leads.md) lists what they suspected, and had no time for.
+
 ## The check of `f496aaf8`
 
-**This is the latest check, and is of the last commit that changed product code.** At the first attempt five runs finished, six were *cut* by a limit on time before their final reads, and one was not begun. Those seven then ran to their ends, with the same seeds.
+At the first attempt five runs finished, six were *cut* by a limit on time before their final reads, and one was not begun. Those seven then ran to their ends, with the same seeds.
 One run recorded and judged 20,416,059 payments, at up to 170,000 a second. **No record shows a coin spent twice, a wrong final answer, or a loss beyond what a restore from the backup alone may have.**
 The two seconds were broken. The checker also fails the restores' runs on rules 9 and 25, which we take for [its own fault](bugs/699-false-alarms-around-a-restore.md).
 

@@ -1,0 +1,37 @@
+# Open leads
+
+2027-01-09, from the outside tests of 1bac1a95 and of the fixes to it. Current.
+
+These are suspicions, most of them from reading. Any may be false. What has been shown is in [the known issues](../docs/known-issues.md).
+
+## The core
+
+- All coordinators were paused for 12 s. Twenty payments that were first sent 8 s after their expiry were then confirmed, in one of two tries. A capture could beat its deadline so. The agreed time may take old heartbeats for new.
+- With round trips of 2 s, two auditors and a lost site, one audit gave no answer in 60 s.
+- Three runs of `add-shard` with 256 ranges did not end in two minutes, on starved cores. Nobody traced them.
+- After a start on a barred directory, the right disk is unproven. With two sites away, mounting it may not end the wait.
+- An anchor that gives EIO has not been tried, and nor have clones, `move-site`, or a clock that steps under a running node.
+
+## Archives
+
+- One whose writes hang, while its reads answer, may never be reported.
+- A voter that was away cannot rejoin while every archive that has a newer volume is away.
+- A volume that is lost everywhere may end all new backups, and only a retention gives it up.
+- A start may hang if a hung archive is mounted below the node's own directory, which it now syncs.
+- Three replicas whose archives are away are not ready, and so may page `KestrelNoMajority` while payments settle.
+
+## Operators' tools
+
+- `remove-checker` and `remove-validator` were refused for want of a ready node that was running.
+- A retired node exits with 1, so its unit may restart it for ever.
+- In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
+- A reader takes the map for current on the word of one follower that has a leader.
+- A store that 1bac1a95 wrote while it was stuck on an old map may still verify. `verify` does not name damaged objects of a build.
+- Nobody has killed `coin-key`, `authority begin`, `refound-map`, `prune`, `anchors` or `archive` half way, or upgraded under a real systemd.
+
+## Clients
+
+- A stuck payment or order holds up each round of `Maintain` for 30 s, for all owners.
+- The commands that write claims and lists' outcomes do not sync their directory.
+- After a restore, a phone's coin that was spent elsewhere may be called lost.
+- `AWS_SESSION_TOKEN` is read only once, and nothing ends an open connection when its certificate expires.
