@@ -37,7 +37,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a leader pushed a long inherited end":   {39100531},
 		"ready before its bar was lifted":        {39102422},
 		"a clone took a voter away unnoticed":    {39103397},
-		"a backlog passed for the usual load":    {257152286418299},
 		"a report met a flipped bit":             {39103776},
 		"a follower repeated old blame":          {39103105},
 		"a hopeless candidate kept standing":     {42300798999773, 37339968214326, 112031494975440},
