@@ -148,6 +148,7 @@ func TestAListIsNotPaidAgainUnderItsAlias(t *testing.T) {
 	w := funded(t, l, 100)
 	must(w.PayList(ctx, l, list, wages, wallet.WithAlias("contents")))
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("contents"))), wallet.ErrConflict)
+	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("contents"))), "has been begun under the key")
 	wantError(t, errorOf(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 6}}, wages)), "would pay all its lines again")
 	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), wallet.WithAlias("contents")))
 	wantBalance(t, l, w, 90)

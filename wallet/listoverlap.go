@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -120,10 +121,12 @@ func (r *listRun) suspects(a account, keys []string) []string {
 	})
 }
 
+var errUnfinishedList = errors.New("the unfinished list")
+
 // checkListIsNew is for a list whose key has no row.
 func (r *listRun) checkListIsNew(a account) error {
 	if other, shared := a.firstToShare(r.suspects(a, a.unfinishedLists()), r.batches); other != "" {
-		return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up", ErrConflict, shared, other)
+		return fmt.Errorf("%w: %d of these lines are paid or pending in %w %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up", ErrConflict, shared, errUnfinishedList, other)
 	}
 	if !r.key.namesContents() {
 		return nil

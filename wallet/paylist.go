@@ -229,6 +229,11 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, maybePaid(err)
 	}
 	if !o.dryRun {
+		if o.knownAs != "" && !o.giveUp { // by its turn, a list at which it is a second try will be finished
+			if results, err := w.PayList(ctx, c, payees, append(slices.Clip(options), DryRun())...); errors.Is(err, errUnfinishedList) {
+				return results, err
+			}
+		}
 		done, err := w.awaitListTurn(ctx)
 		if err != nil {
 			return nil, maybePaid(err)

@@ -3,7 +3,9 @@ package wallet_test
 import (
 	"context"
 	"fmt"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -373,4 +375,32 @@ func TestResumingGoesOnCancellingARedeem(t *testing.T) {
 	l.before, l.elapsed = nil, 2*window
 	check(w.Resume(ctx, l))
 	wantBooks(t, w, 100, "minted")
+}
+
+func TestAFileIsRefusedUnderANewKeyWhileItIsBeingPaid(t *testing.T) {
+	l, list, file := newLedger(), []wallet.Payee{{To: stranger, Amount: 10}}, wallet.AlsoKnownAs("wages.csv")
+	w := funded(t, l, 100)
+	l.before = func() error {
+		ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
+		defer stop()
+		wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("second try"), file)), "unfinished list")
+		return nil
+	}
+	must(w.PayList(t.Context(), l, list, wages, file))
+}
+
+func TestTheServiceGivesAPhoneItsListAndItsCancelToSign(t *testing.T) {
+	l, bank := newUpgraded(), create(t)
+	_, public := newP256()
+	ann := must(bank.store.AddDevice("ann", public))
+	testWallet{Wallet: ann}.receiveAll(t, l.ledger, l.give(ann.Address(), 2, 100))
+	wantErrorIs(t, errorOf(ann.Pay(t.Context(), l, stranger, 1, wallet.WithKey("tea"))), wallet.ErrUnsigned)
+	for name, body := range map[string]string{"Cancel": `"key": "tea"`, "PayList": fmt.Sprintf(`"key": "list", "payees": [{"to": "%s", "amount": 5}]`, stranger)} {
+		request, reply := httptest.NewRequest("POST", "/kestrel.wallet.v1.WalletService/"+name, strings.NewReader(`{"owner": "ann", `+body+"}")), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		bank.store.Handler(l, wallet.ServiceOptions{}).ServeHTTP(reply, request)
+		if text := reply.Body.String(); reply.Code != 200 || !strings.Contains(text, "STATE_UNSIGNED") || !strings.Contains(text, `"body"`) {
+			t.Errorf("%s gives %d: %s", name, reply.Code, text)
+		}
+	}
 }
