@@ -18,11 +18,9 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A voter that was away cannot rejoin while every archive that has a newer volume is away.
 - A volume that is lost everywhere may end all new backups, and only a retention gives it up.
 - A start may hang if a hung archive is mounted below the node's own directory, which it now syncs.
-- Three replicas whose archives are away are not ready, and so may page `KestrelNoMajority` while payments settle.
 
 ## Operators' tools
 
-- `remove-checker` and `remove-validator` were refused for want of a ready node that was running.
 - A retired node exits with 1, so its unit may restart it for ever.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.

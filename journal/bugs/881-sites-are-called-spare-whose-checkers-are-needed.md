@@ -37,3 +37,6 @@ A second tester found three more, all now mended.
 - The rule was content with one working validator, and a wallet needs two sites to agree. Two cases of `TestDiagnosis` now expect one site fewer to spare.
 - Validators without the coin key tested with their old version, and their passes hid that no checker had it (`TestTestPaymentsOfAnOldCoinKeyShowNothing`).
 - Our new alert had no series once every checker was dead, so nothing paged.
+
+Two of that tester's leads are settled too. Replicas whose archives are away now count as voters in the alerts. And `remove-checker` and `remove-validator` were rightly refused, by our reading of the runs:
+in one, the checker that would remain could call nobody, and in the other a leader of 1bac1a95 could reach none of the remaining nodes.
