@@ -626,3 +626,23 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | 12 cores a site | 20 | The sizing counts an audit, and keeps more spare. As strict. | As strict. It pins a new figure. |
 | `TestALongAuditFinishesThoughCallersKeepComing` | slowed the views itself | calls `slowViews`, which is the same code | Two new tests share it. Unchanged. | As strict. |
 | `farPort`, `Accept`, in `TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst` | The survivor answered 50 ms late. | It answers 500 ms late. | On a busy disk the other three were slower still, so the test once missed its planted bug. | Stricter. The assertion is the same, and sound code still has 1.5 s to spare. |
+
+## Since 1bac1a95
+
+Each verdict is by a reader who wrote none of the change.
+
+| test | old form | new form | reason | second reader's verdict |
+|---|---|---|---|---|
+| `TestALongerRetentionHoldsWhileLogTimeIsAhead` | At level 0, a new leader prunes by a fixed time. | Later by the time before its election. A new case at level 1 has the old bound. | The cost of [bug 903](bugs/903-longer-retention-before-a-finalise.md): the guess that met the bound also deleted outcomes early. | **Laxer in that one bound.** "Never early" is unchanged. The old form fails, and is kept as `TestANewLeaderOfTheBaseLevelPrunesOnTime`. |
+| `TestTheStoredDataOfTheReleaseOpensWhole`, `buildRelease`, `wantWhole`, `wantWallets` | for one release | The same steps, in functions that serve two. | The fixtures of 1bac1a95 | As strict. |
+| the independent check's builds | `--supply` | Also `--redeemed`, and a refusal of a wrong one. | Bug 901 | The first form was laxer, since the missing flag alone could refuse the wrong supply. It now has the flag, as that reader asked. |
+| `TestPlanChangesNothingAndBuildChecksWhatItIsGiven`, and the drill | `--supply` | Also what was redeemed. | Bug 901 | As strict. |
+| `TestThePlanNamesTheProvidersThatHaveSentNoClaims` | Its files have no period. | They have one. | Bug 902 | The old form was itself wrong, and the assertions are unchanged. |
+| the tests of the client's journal | | Only a function's arguments. | Bug 900 | As strict. |
+| `TestACorrectedCopyOfAnUnfinishedListPaysNoLineAgain` | A list with no key pays a line of a finished one again. | It is refused, and pays under a key. | Bug 802 | The old step demanded the double payment. Its successor is as strict. |
+| `TestACredentialThatTheMapDoesNotListWorksAndCanBeRevoked` | A second `credential add` fails. | It succeeds, with the same words. | Bug 885 | The old form was wrong, and its successor is as strict for the command. |
+| `TestABackupFollowsAChangingClusterAndRaisesItsAlarms` | A refused start leaves a directory. | It leaves none. | Bug 861 | The old form was wrong, and its successor is stricter. |
+| `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn` | Its old store has the early records and all objects. | It lacks the later objects. | That is now an index which has lost its end: bug 862. | As strict for what it tests. |
+| `applied`, `ship` and `setShards` of the backup's rig, and two of its tests | | The same numbers, in other functions. Its maps are more like real ones. | Bugs 860 and 864 | As strict. |
+| `newRig` of the checker | | Its body is in `newRigOf`. | Bug 882 | As strict. |
+| the planted bugs on the pruner, the backup's goal and the wallet | | Refitted to code that has moved. | | As strict, as they stood at cb985096 or just before. |

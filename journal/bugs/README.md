@@ -1,7 +1,7 @@
 # The bugs, from 44 on
 
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, what the fix cost, and what a second reader's attack on the fix found.
-Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones were found while mending those. Earlier bugs are in [one table](../bugs.md).
+Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 were found while mending them. From 800 on they come from the outside tests of 1bac1a95, whose list gives the ids with X and K. Earlier bugs are in [one table](../bugs.md).
 [The known issues](../../docs/known-issues.md) list what is still open, worst first.
 
 | | what happens | state |
@@ -310,3 +310,83 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [753](753-losses-that-follow-the-lead.md) | Lost packets that follow the load moved the lead every second | mended |
 | [754](754-patience-outlasts-the-overload.md) | After an overload, a client was slow to leave a lost site | mended |
 | [755](755-overtaken-entry-evicts-a-sound-leader.md) | With round trips of seconds, a sound leader was still evicted now and then | mended |
+| [800](800-lost-list-pays-again.md) | A list that a restore lost pays again under its old key | mended |
+| [801](801-forgotten-key-pays-a-request.md) | A forgotten key pays a request again | mended |
+| [802](802-two-lists-pay-one-line.md) | Two lists pay one line | mended |
+| [803](803-lost-order-settles-as-a-repeat.md) | A lost order settles anew, and is called a repeat | mended |
+| [804](804-token-repeat-is-unchecked.md) | A repeat of TakeToken is not checked | mended |
+| [805](805-forgotten-capture-is-called-rejected.md) | A forgotten capture is called rejected | mended |
+| [806](806-deadline-by-the-hosts-clock.md) | A deadline goes by the host's clock | mended |
+| [807](807-redeem-cannot-be-cancelled.md) | After a succession a redeem cannot be cancelled | mended |
+| [808](808-cancel-hides-the-balance.md) | A cancel hides the balance | mended |
+| [809](809-cancel-fills-the-disk.md) | Repeats of a cancel fill the disk | mended |
+| [810](810-anothers-redeem-is-booked.md) | Another wallet's redeem is booked | mended |
+| [811](811-spent-coin-is-listed-as-lost.md) | A recheck lists a good sale as lost | mended |
+| [812](812-early-capture-spoils-later-ones.md) | An early capture spoils all later ones | mended |
+| [813](813-cancel-unpays-a-sale.md) | After a restore, a cancel unpays a good sale | mended |
+| [814](814-paid-key-is-called-rejected.md) | An old copy calls a paid key rejected | mended |
+| [815](815-list-is-half-paid.md) | A list is paid in part without the money, or with a bad line | mended |
+| [816](816-list-reports-last-month.md) | An unfinished list is answered with last month's receipts | mended |
+| [817](817-pruned-reclaim-hides-the-rest.md) | A reclaim that is too old to say hides the rest | mended |
+| [818](818-old-key-unpays-the-outcomes.md) | A refused list calls lines unpaid that a later one has paid | mended |
+| [819](819-unfinished-list-holds-up-others.md) | A list that cannot finish holds up every later one | mended |
+| [830](830-ditto-marks-drop-payees.md) | Ditto marks drop payees from a list | mended |
+| [831](831-comma-splits-an-amount.md) | An unquoted `1,250.00` is paid as 1.00 | mended |
+| [832](832-wrong-column-is-paid.md) | Another column is taken for the amount | mended |
+| [833](833-no-note-is-kept.md) | A wallet that can keep no note pays twice after its directory is put back | mended |
+| [834](834-former-issuer-is-paid.md) | A payment to a former issuer is confirmed, and no wallet can spend it | mended |
+| [835](835-bare-ref-is-called-rejected.md) | `kestrel payment` calls a mistyped ref rejected | mended |
+| [836](836-order-booked-early.md) | An order is booked at its first submission | mended |
+| [837](837-pay-mjs-says-unpaid.md) | `pay.mjs` exits with "not paid" for a confirmed payment | mended |
+| [838](838-damaged-lineage.md) | A damaged copy of an order makes the sound copy fail too | mended |
+| [839](839-authorities-too-long.md) | `issuer recover` fails once the lineage is long | mended |
+| [840](840-log-reader-ends.md) | The backup and the service die with the reader of their log | mended |
+| [841](841-receipts-on-a-dead-connection.md) | A receipt is posted again and again on a dead connection | mended |
+| [842](842-service-keeps-old-certificate.md) | The service serves its expired certificate after a renewal | mended |
+| [843](843-signature-taken-for-utf-16.md) | A phone's signature is refused if it begins like a byte order mark | mended |
+| [844](844-decimals-taken-for-minor-units.md) | The service takes "25.00" for 25 minor units | mended |
+| [845](845-small-answers-of-the-service.md) | Five small wrong answers of the service | mended |
+| [846](846-mirror-returns.md) | A mirror that returns after a restore without it pays and sells twice | mended |
+| [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | open |
+| [848](848-receipt-url-changes.md) | `Pay` says "delivering" for a new `receiptUrl`, and never posts there | mended |
+| [849](849-stale-service-swallows-receipts.md) | A stale service takes receipts that its latest copy never gets | mended |
+| [850](850-late-after-a-restore.md) | After a restore, a request that was paid in time is called late | mended in part |
+| [851](851-no-proofs-after-add-coordinator.md) | An idle validator gives no proofs after `add-coordinator` | mended |
+| [852](852-no-proofs-on-slow-links.md) | No site gives a proof once round trips pass a second | mended |
+| [860](860-backup-misses-a-shards-life.md) | A backup that missed a shard's whole life is called sound | mended |
+| [861](861-backup-writes-without-its-store.md) | A backup writes to the host's own disk when its store is not mounted | mended |
+| [862](862-prune-trusts-an-altered-base.md) | Pruning removes good bases beside an altered one, and a restart ends alarms | mended |
+| [863](863-backup-is-current-by-unapplied-logs.md) | A backup calls itself current while its replicas lag behind their disks | mended |
+| [864](864-stalled-listing-hangs-the-backup.md) | One stalled listing hangs the backup and its commands | mended |
+| [865](865-root-shuts-out-the-stores-owner.md) | One pruning by root shuts the store's owner out | mended |
+| [866](866-large-object-is-cut.md) | An object of over 64 MiB is written whole and read cut short | mended |
+| [867](867-prune-removes-a-builds-files.md) | Pruning removes files that a build uses | mended |
+| [868](868-bases-share-a-damaged-volume.md) | Later bases share a damaged volume | mended |
+| [869](869-drained-shard-may-lack-its-end.md) | The plan doubts the end of a drained shard's log | mended |
+| [870](870-backup-stalls-on-long-round-trips.md) | A backup stalls over long round trips | mended in part |
+| [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended |
+| [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended |
+| [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended |
+| [880](880-replacing-the-authority-takes-the-map-back.md) | Replacing the authority takes the map back to an old version | mended |
+| [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended |
+| [882](882-a-third-checker-is-never-used.md) | Replacing the checkers stops payments | mended |
+| [883](883-one-node-holds-up-a-job.md) | One node that is partly cut off holds up a job for ever | mended, but for the cases at the end |
+| [884](884-the-status-is-critical-while-test-payments-settle.md) | The status is critical while its own test payments settle | mended |
+| [885](885-small-faults-of-jobs-and-bundles.md) | Small faults of jobs and bundles | mended |
+| [886](886-a-new-disk-loses-the-choice-of-anchors.md) | A new disk loses the choice of anchors | mended |
+| [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
+| [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a journal |
+| [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
+| [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended |
+| [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
+| [904](904-power-cut-after-a-move.md) | A power cut just after directories were moved loses them | mended |
+| [905](905-old-directory-empties-the-archive.md) | One start on an old directory empties the archive | mended |
+| [906](906-old-map-deletes-outcomes.md) | A coordinator with an old copy of the map deletes outcomes | mended |
+| [907](907-lost-archives-count-as-spare.md) | Archives that are lost or unreadable count as sound | mended |
+| [908](908-backlog-passes-for-the-usual-load.md) | A backlog passes for the usual load, and a burst costs three leaders | open |
+| [909](909-new-disk-after-a-restore.md) | After a restore, a replica on a new disk never joins | mended |
+| [910](910-fetch-beside-a-coin-keys-bundle.md) | A restore's bundles are mixed with those of a coin key, and condemned | mended |
+| [911](911-slow-anchors-raise-no-alert.md) | A slow device for anchors is in no metric | mended |
+| [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | partly mended |
+| [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended from level 1 on |
+| [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
