@@ -25,4 +25,4 @@ A note of several lines is refused if one of them reads like a payee's.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and found no other case by reading.

@@ -29,4 +29,4 @@ A user with no writable home must set `$XDG_CACHE_HOME`. A note that is missing 
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester put a wallet back with four mixes of release and cache directory, and each was stale. They did not try a home that cannot be written.

@@ -28,4 +28,4 @@ The cluster still confirms such a payment from any other client, since what is v
 
 ## Attack
 
-Nobody has attacked the fix yet.
+After three successions, a second tester's 18 payments, reservations and lists to those issuers were all refused.

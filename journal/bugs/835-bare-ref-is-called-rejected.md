@@ -24,4 +24,4 @@ A script that looks for "rejected (expired)" must give the id too.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester tried a true ref and a false one, and found nothing.

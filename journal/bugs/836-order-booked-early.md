@@ -24,4 +24,4 @@ None. The time is still right only to within that window.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

@@ -24,4 +24,4 @@ Reading an order checks up to a thousand more signatures.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

@@ -24,4 +24,4 @@ One look-up, for a long answer.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

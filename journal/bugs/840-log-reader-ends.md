@@ -24,4 +24,4 @@ A stalled reader loses the oldest lines.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

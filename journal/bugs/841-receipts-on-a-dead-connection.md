@@ -24,4 +24,4 @@ A new handshake after ten idle seconds.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

@@ -24,4 +24,4 @@ A caller that writes minor units as floats, such as `2500.0`, must write integer
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester tried nine spellings in three calls. Each with a point was refused. `2500e-2` is taken for 25.

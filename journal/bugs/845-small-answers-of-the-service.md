@@ -28,4 +28,4 @@ One more hash of the token for each call.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

@@ -24,4 +24,4 @@ One more small file. Like the other note, it helps only where the cache director
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester found no wallet that was falsely stale. The old mirror still sells twice if the store that stood in for it had `--no-mirror` or another cache directory, or was accepted by an earlier release.

@@ -24,4 +24,4 @@ None. A receipt that has been taken is not posted again.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

@@ -24,4 +24,4 @@ Payers go on posting until then.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.

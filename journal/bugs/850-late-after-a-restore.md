@@ -27,4 +27,4 @@ During a lead, a payment that is late by a tenth of a window may count as in tim
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester only read it.

@@ -24,4 +24,4 @@ A payment that has no proof costs its caller one more question.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester ran the first script again, and it held.
