@@ -52,10 +52,14 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 		}
 		latest, sites := latestSeen(cmd.Context(), o, named)
 		if sites >= protocol.Majority && c.Map().Version == 0 { // the map has had no majority since the authority was replaced
-			o.nodes.ReadsRetired = true
+			trust, err := c.Trust()
+			if err != nil {
+				return err
+			}
+			o.nodes.Retired = &trust
 			latest, sites = latestSeen(cmd.Context(), o, named)
 		}
-		if o.nodes.ReadsRetired && sites < protocol.Majority {
+		if o.nodes.Retired != nil && sites < protocol.Majority {
 			return fmt.Errorf("nodes at only %d sites have a copy of the map: put the newest map.json that you have into a shard's directory at three sites", sites)
 		}
 		if sites < protocol.Majority || c.Map().Version == 0 {
@@ -181,7 +185,7 @@ func lastCopies(ctx context.Context, o operator, keys cluster.Offline, latest *c
 		return admin.Copies{}, err
 	}
 	nodes := admin.NewClient(o.cluster, credential)
-	nodes.ReadsRetired = o.nodes.ReadsRetired
+	nodes.Retired = o.nodes.Retired
 	defer nodes.Close()
 	copies, sites := nodes.AllCopies(ctx, named...)
 	if sites.Len() < protocol.Majority {

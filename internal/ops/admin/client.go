@@ -37,8 +37,8 @@ type Client struct {
 	Adopt func(*clustermap.Map)
 	// AskPeer, if set, asks a node for its copy at its peer port. Give the answer to [Client.Take].
 	AskPeer func(protocol.Node)
-	// ReadsRetired has [Client.AllCopies] take the copies that a retired authority's replicas signed, from nodes that have no other. Set it while no call is under way.
-	ReadsRetired bool
+	// Retired, if set, has [Client.AllCopies] take the copies that were signed under its retired authorities, from nodes that have no other. Set it while no call is under way.
+	Retired *pki.Trust
 
 	cluster     *cluster.Cluster
 	credential  *pki.Credential
@@ -67,8 +67,8 @@ func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 
 func (c *Client) notary() cluster.Notary {
 	trust := c.credential.Latest().Trust
-	if c.ReadsRetired {
-		trust = trust.WithRetired()
+	if c.Retired != nil {
+		trust = c.Retired.WithRetired()
 	}
 	return cluster.Notary{Network: c.cluster.Genesis.Network, Trust: trust}
 }

@@ -97,7 +97,7 @@ func (c *Client) addCopies(ctx context.Context, of *clustermap.Map, copies *Copi
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	path := fmt.Sprintf("/map?after=%d&unless=%x", of.Version, of.HashOf(of.Version))
-	if c.ReadsRetired {
+	if c.Retired != nil {
 		path += "&saved=yes"
 	}
 	var mu sync.Mutex
