@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,39 +46,34 @@ var ErrJournalLine = errors.New("the line is damaged")
 // ReadJournal yields the claims in a [Config.Journal] from some time on. Clients may be writing to it.
 func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 	return func(yield func(Claim, error) bool) {
-		// Lines are in order only within a file, so either may come first.
-		unanswered, told := map[money.Ref][]byte{}, map[money.Ref]bool{}
+		// Copies with other signatures share a ref, and a question does not say which was confirmed. So all are claimed.
+		unanswered, told := map[money.Ref][][]byte{}, map[money.Ref]bool{}
 		for line, err := range journalLines(dir, since) {
-			if err != nil && !yield(Claim{}, err) {
-				return
-			} else if err != nil || !line.recent {
-				continue
-			}
-			if line.kind != lineUnanswered {
+			switch {
+			case err != nil || line.recent && line.kind == lineConfirmed:
+				if delete(unanswered, line.ref); !yield(Claim{Payment: line.value}, err) {
+					return
+				}
+			case !line.recent:
+			case line.kind == lineTold:
 				told[line.ref] = true
+			case !slices.ContainsFunc(unanswered[line.ref], func(payment []byte) bool { return bytes.Equal(payment, line.value) }):
+				unanswered[line.ref] = append(unanswered[line.ref], line.value)
 			}
-			if line.kind != lineTold {
-				unanswered[line.ref] = line.value
-			}
-			if payment := unanswered[line.ref]; payment != nil && told[line.ref] {
-				delete(unanswered, line.ref)
-				if delete(told, line.ref); !yield(Claim{Payment: payment}, nil) {
+		}
+		for ref, copies := range unanswered {
+			for _, payment := range copies {
+				if !yield(Claim{Payment: payment, Unanswered: !told[ref]}, nil) {
 					return
 				}
 			}
 		}
-		for _, payment := range unanswered {
-			if !yield(Claim{Payment: payment, Unanswered: true}, nil) {
-				return
-			}
+		if len(told) == 0 {
+			return
 		}
 		for line := range journalLines(dir, since) { // for the payments that had waited since before that time
-			if len(told) == 0 {
+			if line.kind == lineUnanswered && !line.recent && told[line.ref] && !yield(Claim{Payment: line.value}, nil) {
 				return
-			} else if line.kind == lineUnanswered && !line.recent && told[line.ref] {
-				if delete(told, line.ref); !yield(Claim{Payment: line.value}, nil) {
-					return
-				}
 			}
 		}
 	}

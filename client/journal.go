@@ -71,18 +71,7 @@ type sending struct {
 	payment  []byte
 	at       time.Time
 	answered bool
-	kept     bool   // without its answer
 	line     uint64 // of its confirmation, once it has one
-}
-
-// confirmation returns the line that says so. It repeats the payment unless a line of about the same age has that.
-func (s *sending) confirmation() (kind byte, value []byte) {
-	if s.kept && time.Since(s.at) < time.Minute {
-		if ref, err := new(money.Payment).Decode(s.payment); err == nil {
-			return lineTold, appendRef(nil, ref)
-		}
-	}
-	return lineConfirmed, s.payment
 }
 
 // noting returns a function that notes each of a payment's results. That returns the line which a confirmation must wait for.
@@ -95,7 +84,7 @@ func (j *journal) noting(payment []byte) func(Result) (line uint64) {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		if s.answered = s.answered || r.Final(); r.Confirmed() && s.line == 0 {
-			j.add(s.confirmation())
+			j.add(lineConfirmed, payment)
 			if s.line = j.want(); !s.at.Before(j.newest.at) {
 				j.newest = *s
 			}
@@ -171,7 +160,6 @@ func (j *journal) add(kind byte, value []byte) {
 func (j *journal) noteUnanswered(before time.Time) {
 	for ; len(j.sent) > 0 && !j.sent[0].at.After(before); j.sent[0], j.sent = nil, j.sent[1:] {
 		if !j.sent[0].answered {
-			j.sent[0].kept = true
 			j.add(lineUnanswered, j.sent[0].payment)
 		}
 	}

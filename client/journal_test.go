@@ -176,3 +176,37 @@ func TestAPaymentIsClaimedThoughItsSenderCrashedWithASlowClock(t *testing.T) {
 		}
 	})
 }
+
+// A copy with a bad signature has the same ref. The first payment's disk is also replaced while it waits.
+func TestTheBytesThatWereConfirmedAreClaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, settled := t.TempDir(), Result{Reason: api.Reason_REASON_SETTLED}
+		j, _ := openJournal(dir)
+		defer j.close()
+		unclaimed := map[string]bool{}
+		send := func(nonce uint64) func(Result) uint64 {
+			p := journalled(nonce)
+			p.Sign(money.KeyFromSeed(money.Seed{1}))
+			answer, forged := j.noting(p.Encode()), p.Encode()
+			forged[len(forged)-1] ^= 1
+			j.noting(forged)
+			time.Sleep(time.Second)
+			unclaimed[string(p.Encode())] = true
+			return answer
+		}
+		answer := send(1)
+		os.RemoveAll(dir)
+		os.Mkdir(dir, 0o700)
+		answer(settled)
+		send(2)
+		err := j.keepOutcomes(t.Context(), []money.Ref{new(journalled(2)).Ref()}, []Result{settled})
+		for claim := range ReadJournal(dir, time.Time{}) {
+			if !claim.Unanswered {
+				delete(unclaimed, string(claim.Payment))
+			}
+		}
+		if err != nil || len(unclaimed) > 0 {
+			t.Errorf("%d of the two payments are not claimed, and the error is %v", len(unclaimed), err)
+		}
+	})
+}

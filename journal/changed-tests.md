@@ -633,9 +633,9 @@ Each verdict is by a reader who wrote none of the change.
 
 | test | old form | new form | reason | second reader's verdict |
 |---|---|---|---|---|
-| `TestALongerRetentionHoldsWhileLogTimeIsAhead` | At level 0, a new leader prunes by a fixed time. | Later by the time before its election. A new case at level 1 has the old bound. | The cost of [bug 903](bugs/903-longer-retention-before-a-finalise.md): the guess that met the bound also deleted outcomes early. | **Laxer in that one bound.** "Never early" is unchanged. The old form fails, and is kept as `TestANewLeaderOfTheBaseLevelPrunesOnTime`. |
+| `TestALongerRetentionHoldsWhileLogTimeIsAhead` | At level 0, a new leader prunes by a fixed time. | Later by the time before its election. A new case at level 1 has the old bound. | The cost of [bug 903](bugs/903-longer-retention-before-a-finalise.md): the guess that met the bound also deleted outcomes early. | **Laxer in that one bound,** say both readers, so it does not meet the rule above. "Never early" is unchanged. The old form fails, and is kept as `TestANewLeaderOfTheBaseLevelPrunesOnTime`. |
 | `TestTheStoredDataOfTheReleaseOpensWhole`, `buildRelease`, `wantWhole`, `wantWallets` | for one release | The same steps, in functions that serve two. | The fixtures of 1bac1a95 | As strict. |
-| the independent check's builds | `--supply` | Also `--redeemed`, and a refusal of a wrong one. | Bug 901 | The first form was laxer, since the missing flag alone could refuse the wrong supply. It now has the flag, as that reader asked. |
+| the independent check's builds | `--supply` | Also `--redeemed`, and a refusal of a wrong one. | Bug 901 | The first form was laxer, since the missing flag alone could refuse the wrong supply. It now has the flag, and another reader finds it as strict. |
 | `TestPlanChangesNothingAndBuildChecksWhatItIsGiven`, and the drill | `--supply` | Also what was redeemed. | Bug 901 | As strict. |
 | `TestThePlanNamesTheProvidersThatHaveSentNoClaims` | Its files have no period. | They have one. | Bug 902 | The old form was itself wrong, and the assertions are unchanged. |
 | the tests of the client's journal | | Only a function's arguments. | Bug 900 | As strict. |
@@ -643,6 +643,7 @@ Each verdict is by a reader who wrote none of the change.
 | `TestACredentialThatTheMapDoesNotListWorksAndCanBeRevoked` | A second `credential add` fails. | It succeeds, with the same words. | Bug 885 | The old form was wrong, and its successor is as strict for the command. |
 | `TestABackupFollowsAChangingClusterAndRaisesItsAlarms` | A refused start leaves a directory. | It leaves none. | Bug 861 | The old form was wrong, and its successor is stricter. |
 | `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn` | Its old store has the early records and all objects. | It lacks the later objects. | That is now an index which has lost its end: bug 862. | As strict for what it tests. |
+| `TestARejectedKeyStaysRejectedAndANewKeyPaysOnce` | A repeat gives its rejection even after another copy has spent the coin. | It then gives `ErrMaybePaid`. | That copy may have paid the key. | The old case was itself wrong, and its successor is as strict. |
 | `applied`, `ship` and `setShards` of the backup's rig, and two of its tests | | The same numbers, in other functions. Its maps are more like real ones. | Bugs 860 and 864 | As strict. |
 | `newRig` of the checker | | Its body is in `newRigOf`. | Bug 882 | As strict. |
 | the planted bugs on the pruner, the backup's goal and the wallet | | Refitted to code that has moved. | | As strict, as they stood at cb985096 or just before. |

@@ -32,7 +32,7 @@ A file goes only after a confirmation, and only if it is 48 hours old both by th
 
 ## Cost
 
-With a journal, each confirmation waits for one or two syncs of its disk. Most payments take two lines, of which the second has only their ref, and one that is rejected after 40 ms is claimed as unanswered.
+With a journal, each confirmation waits for one or two syncs of its disk. Most payments are written twice, which doubles the files, and one that is rejected after 40 ms is claimed as unanswered.
 `wallet claims --journal` decodes the whole journal two to four times. A client without a journal is unchanged.
 
 ## What is left
@@ -47,3 +47,6 @@ An outside test of clients showed five of these ways on real processes, and its 
 - A payment that was under way at a crash had no line for two seconds, though `Outcomes` could confirm it afterwards. It now gets one within 80 ms, plus a sync.
 - Lines were chosen by the writer's clock alone. Their expiries now count too. `TestAPaymentIsClaimedThoughItsSenderCrashedWithASlowClock` has both cases.
 - The first confirmation after a long outage removed the payments that the outage had interrupted. A file now stays until a later one, with a confirmation, is 48 hours old too.
+
+To keep the files small, that mend confirmed a payment by a line with only its ref. A third tester lost payments so: a copy with a bad signature has the same ref, and a disk can be replaced between the two lines.
+Each confirmation has its bytes again, and all copies are claimed of a payment that only a question confirmed. The test is `TestTheBytesThatWereConfirmedAreClaimed`. Nobody has attacked that last form.

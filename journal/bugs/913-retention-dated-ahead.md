@@ -22,3 +22,7 @@ The time in which a coordinator had no leader is never made up, where a new rete
 ## What is left
 
 A log of level 0 cannot pass the clock on. So before `upgrade finalise`, a leader that is elected during such a leap still takes the wrong date.
+
+## Attack
+
+The first script holds. A tester showed the cost above: after an outage, a shorter period deletes less than its command says, by the length of that outage. That is not mended.

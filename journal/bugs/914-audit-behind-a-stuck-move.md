@@ -19,3 +19,7 @@ The finder suggested not answering at all. But a validator that waits in vain fo
 ## Cost
 
 An audit behind an inherited move is told to try again if calling that off takes over ten seconds. Validators of 1bac1a95 pass over such an answer in the same way.
+
+## Attack
+
+The first script holds, and a tester found nothing more.
