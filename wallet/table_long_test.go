@@ -86,7 +86,9 @@ var kindsOfPayment = []struct {
 	}},
 	{"reclaim", true, 30, func(c *cell, w *wallet.Wallet) act {
 		p, _ := w.Reserve(c.ctx, c.cluster, stranger, 30, time.Now().Add(time.Hour))
-		c.sign(w)
+		if c.phone != nil {
+			c.sign(w)
+		}
 		token, _ := p.Token()
 		c.ledger.elapsed = 2 * time.Hour
 		return func(w wallet.Handle, _ uint64) (wallet.Payment, error) {
