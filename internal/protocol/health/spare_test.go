@@ -96,7 +96,7 @@ func TestTestPaymentsOfAnOldCoinKeyShowNothing(t *testing.T) {
 func TestNothingSettlesWhileNoValidatorHasAMap(t *testing.T) {
 	s := healthyScene()
 	for _, r := range s {
-		r.MapHash = []byte{1}
+		r.Serial = r.Node.Serial(0)
 	}
 	if got := s.diagnose(); got.Settling || got.Level != Critical {
 		t.Error(got.Summary)
