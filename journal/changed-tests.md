@@ -644,6 +644,7 @@ Each verdict is by a reader who wrote none of the change.
 | `TestABackupFollowsAChangingClusterAndRaisesItsAlarms` | A refused start leaves a directory. | It leaves none. | Bug 861 | The old form was wrong, and its successor is stricter. |
 | `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn` | Its old store has the early records and all objects. | It lacks the later objects. | That is now an index which has lost its end: bug 862. | As strict for what it tests. |
 | `TestARejectedKeyStaysRejectedAndANewKeyPaysOnce` | A repeat gives its rejection even after another copy has spent the coin. | It then gives `ErrMaybePaid`. | That copy may have paid the key. | The old case was itself wrong, and its successor is as strict. |
+| `TestDiagnosis` | Two cases spare one and two sites. | None and one. | A wallet needs validators at two sites: bug 884. | As strict. |
 | `applied`, `ship` and `setShards` of the backup's rig, and two of its tests | | The same numbers, in other functions. Its maps are more like real ones. | Bugs 860 and 864 | As strict. |
 | `newRig` of the checker | | Its body is in `newRigOf`. | Bug 882 | As strict. |
 | the planted bugs on the pruner, the backup's goal and the wallet | | Refitted to code that has moved. | | As strict, as they stood at cb985096 or just before. |

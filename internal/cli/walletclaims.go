@@ -95,8 +95,8 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		if err != nil {
 			return err
 		}
-		lack := journalLacks(cmd, *journal, from)
-		return cmp.Or(write(lack == nil, func(from time.Time) iter.Seq2[client.Claim, error] {
+		whole, damage := inspectJournal(cmd, *journal, from)
+		return cmp.Or(write(whole, func(from time.Time) iter.Seq2[client.Claim, error] {
 			return func(yield func(client.Claim, error) bool) {
 				for claim, err := range client.ReadJournal(*journal, from) {
 					if !errors.Is(err, client.ErrJournalLine) && !yield(claim, err) {
@@ -104,23 +104,24 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 					}
 				}
 			}
-		}), lack)
+		}), damage)
 	}
 	return cmd
 }
 
-// journalLacks says why a journal may lack payments, if so, and names each damaged line.
-func journalLacks(cmd *cobra.Command, dir string, since time.Time) (lack error) {
-	if entries, _ := os.ReadDir(dir); len(entries) == 0 {
-		return fmt.Errorf("%s is empty: check that its disk is mounted. If the program has paid nothing, send the file, and tell the operator so", dir)
+// inspectJournal reports whether a journal seems to have every payment, and prints why not.
+func inspectJournal(cmd *cobra.Command, dir string, since time.Time) (whole bool, damage error) {
+	if entries, err := os.ReadDir(dir); err == nil && len(entries) == 0 {
+		cmd.PrintErrf("%s is empty: check that its disk is mounted. If the program has paid nothing, tell the operator so.\n", dir)
+		return false, nil
 	}
 	for _, err := range client.ReadJournal(dir, since) {
 		if errors.Is(err, client.ErrJournalLine) {
 			cmd.PrintErrln(err)
-			lack = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
+			damage = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
 		}
 	}
-	return lack
+	return damage == nil, damage
 }
 
 func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {

@@ -24,3 +24,5 @@ After `refound-map`, a credential that was issued and never used raises the alar
 
 An outside test found that the new replicas said "no store was here" of a backup that they only awaited, so it began one on a bare mount point. They now refuse that credential any empty store.
 One lead stays open: after a new founding, a live backup ends the wait for a dead one whose credential has the same name.
+
+A later tester found that the new credential was refused an empty store too, once the lost one had been revoked. Only the serial that was awaited is now refused, which the same test covers.

@@ -61,6 +61,8 @@ type heardBackup struct {
 	Serial string `json:"serial"`
 	Store  string `json:"store"`
 	Place  string `json:"place,omitempty"` // where it last had a store that was not empty
+	// Reissued says that the serial is not the one under which it was first heard or awaited.
+	Reissued bool `json:"reissued,omitempty"`
 
 	status      BackupStatus
 	at          time.Time
@@ -119,7 +121,7 @@ func (h *backupsHeard) dropRevoked() {
 		}
 		for _, next := range h.credentials(b.Serial) {
 			if next.Name == b.Name && !slices.ContainsFunc(h.all, func(other *heardBackup) bool { return other.Serial == next.Serial }) {
-				b.Serial, b.saved = next.Serial, false
+				b.Serial, b.Reissued, b.saved = next.Serial, true, false
 				break
 			}
 		}
@@ -173,7 +175,7 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 	h.dropRevoked()
 	mayHaveBeenHere := func(b *heardBackup) bool {
 		if b.Store == "" { // it is only awaited, so its store may have been anywhere
-			return b.Serial == id.Serial
+			return b.Serial == id.Serial && !b.Reissued
 		}
 		return b.Name == id.Name && b.Place == status.Place
 	}

@@ -84,4 +84,8 @@ func TestADeadBackupIsStillMissedAfterARotationOrANewFoundingOfTheMap(t *testing
 	}
 	change("new")
 	want("once its last credential is revoked", h)
+	change("another", "last")
+	if _, _, err := start(clustermap.FirstVersion(1)).hear(pki.Identity{Name: "default", Serial: "last"}, BackupStatus{Store: "fresh", Empty: true}); err != nil {
+		t.Errorf("the successor of a credential that was awaited cannot begin a store: %v", err)
+	}
 }
