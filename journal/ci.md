@@ -224,3 +224,10 @@ The test has since got its first form back, and the product was mended: see [bug
 
 At 2c7206a8 every kind of job took about 30% more processor time than an hour before, and `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` passed its two minutes in its last step. It had taken 67 s in that earlier run, and 26 s alone afterwards.
 We infer that it was starved, and have not changed it. Validators' workers had become five steps nicer, which put them below the fuzzers, so the fuzzers have followed. That is not shown to be the cause.
+
+## The first run after the fixes to 1bac1a95
+
+2027-01-09. At cb985096, in a clean clone, the run took 1,906 s and five of 743 jobs failed, none by chance.
+A rule for lists was too wide, a planted bug had escaped, a test of the stored data repeated a lost list under its old key, and a drain waited for a hidden group. [A fix that was undone](bugs/908-backlog-passes-for-the-usual-load.md) caused the fifth.
+
+That drain's test hung for four minutes, and most cores were idle meanwhile. A large job waits for nearly all the cores that real clusters may use, and no other may overtake it.

@@ -24,7 +24,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A retired node exits with 1, so its unit may restart it for ever.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.
-- A store that 1bac1a95 wrote while it was stuck on an old map may still verify. `verify` does not name damaged objects of a build.
+- After `authority replace` with no majority of the map, `refound-map` reads copies that the retired authority signed. Nobody has tried what its thief could do with that.
+- `verify` does not name damaged objects of a build.
 - Nobody has killed `coin-key`, `authority begin`, `refound-map`, `prune`, `anchors` or `archive` half way, or upgraded under a real systemd.
 
 ## Clients
@@ -33,3 +34,11 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - The commands that write claims and lists' outcomes do not sync their directory.
 - After a restore, a phone's coin that was spent elsewhere may be called lost.
 - `AWS_SESSION_TOKEN` is read only once, and nothing ends an open connection when its certificate expires.
+
+## Fixes that nobody has attacked in their last form
+
+The last changes for bugs 871, 880 and 900, a stale wallet's claims (902), and bugs 811 and 850. The fix for 873 was only read, and those for 863, 866, 868 and 870 ran only against stand-ins.
+
+## Two promises that disagree
+
+The status was to be degraded while payments settle, and also critical if they fail at two sites. [Bug 884](bugs/884-the-status-is-critical-while-test-payments-settle.md) keeps the first where both apply.
