@@ -29,3 +29,5 @@ One more hash of the token for each call.
 ## Attack
 
 A second tester ran the first script again, and it held.
+
+The test of the health check then failed once in CI. The check skipped its look whenever other work held the files, though that work might have looked before the rename. It now waits up to two seconds for its turn.
