@@ -224,16 +224,24 @@ It is refused unless every node says that it works at that level, or is at a sit
 		if len(u.OldBackups) > 0 {
 			return errors.New("nothing was changed. " + adviseBackups(u) + " If one has ended for good, revoke its credential")
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), changeTimeout)
-		defer cancel()
-		_, err = o.nodes.Change(ctx, clustermap.Command{Verb: clustermap.Finalise, Level: release.Newest, Without: without})
-		if err != nil {
-			if m, _ := o.nodes.Latest(cmd.Context()); m.Topology.Level < release.Newest { // or else a run that was interrupted has just got there
+		for level := u.Level + 1; level <= release.Newest; level++ { // the map skips none
+			if err := o.raiseLevel(cmd.Context(), level, without); err != nil {
 				return fmt.Errorf("%w\nIt is safe to run this command again", err)
 			}
 		}
 		return out.print(result, "The cluster is now at level %d. The release before can no longer run in it.", release.Newest)
 	})
+}
+
+func (o operator) raiseLevel(ctx context.Context, level release.Level, without protocol.SiteSet) error {
+	changing, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if _, err := o.nodes.Change(changing, clustermap.Command{Verb: clustermap.Finalise, Level: level, Without: without}); err != nil {
+		if m, _ := o.nodes.Latest(ctx); m.Topology.Level < level { // or else a run that was interrupted has just got there
+			return err
+		}
+	}
+	return nil
 }
 
 // describeReleases gives the status its lines on releases. It names the nodes of each but the commonest.

@@ -46,14 +46,16 @@ const (
 	Base Level = iota
 	// Stamps brings checkers and the need for their stamps, payments in format 3, and proofs.
 	Stamps
+	// Guards has the groups keep in their logs some facts that they took from the map, and enforce them.
+	Guards
 
 	levelCount
 )
 
-// This program works in a cluster at its own level, and at the one before.
+// This program works in a cluster at any level up to its own. Oldest must not pass a level at which a released program can have left a cluster.
 const (
 	Newest = levelCount - 1
-	Oldest = max(Newest, Base+1) - 1
+	Oldest = Base
 )
 
 // Levels is the range of levels at which some program works.
@@ -73,12 +75,15 @@ func (r Levels) Overlaps(other Levels) bool {
 	return max(r.Oldest, other.Oldest) <= min(r.Newest, other.Newest)
 }
 
-// String is like "level 0" or "levels 0 and 1".
+// String is like "level 0", "levels 0 and 1" or "levels 0 to 2".
 func (r Levels) String() string {
-	if r.Oldest == r.Newest {
+	switch r.Newest {
+	case r.Oldest:
 		return fmt.Sprint("level ", r.Newest)
+	case r.Oldest + 1:
+		return fmt.Sprintf("levels %d and %d", r.Oldest, r.Newest)
 	}
-	return fmt.Sprintf("levels %d and %d", r.Oldest, r.Newest)
+	return fmt.Sprintf("levels %d to %d", r.Oldest, r.Newest)
 }
 
 // Name returns the release as Go recorded it: a tag, a name made from the commit, or "(devel)".
