@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
@@ -134,20 +135,38 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, er
 	if err != nil {
 		return OrderRecord{}, err
 	}
-	_, spent, err := lookUp(ctx, c, o.payment.Inputs...) // first, so that a copy which has spent them is then found
-	if err != nil {
-		return OrderRecord{}, err
-	}
-	known, r := &copies{Order: o}, booked.OrderRecord
-	p, err := known.findConfirmed(ctx, c)
-	switch lapsed := len(known.results) == o.file.Copies && !slices.ContainsFunc(known.results, isUndecided); {
+	p, err := o.fate(ctx, c)
+	r := booked.OrderRecord
+	switch {
 	case p.Result.Confirmed():
 		at := min(p.Expiry-int64(c.Info().AdmissionWindow/2/time.Second), clusterTime(c.Info()).Unix())
 		r = recordOf(p.Payment, OrderSettled, time.Unix(at, 0))
 	case forgotten(p.Result):
 		r.State = OrderUnknown
-	case lapsed || len(spent) > 0:
+	case p.Result.Final():
 		r.State = OrderVoid
 	}
 	return r, err
+}
+
+// fate sends nothing. It returns the copy that is confirmed, or a rejection if none ever can be. Otherwise the result is undecided, or too old to say.
+func (o *Order) fate(ctx context.Context, c Cluster) (Payment, error) {
+	_, spent, err := lookUp(ctx, c, o.payment.Inputs...) // first, so that a copy which has spent them is then found
+	if err != nil {
+		return Payment{}, err
+	}
+	known := &copies{Order: o}
+	if p, err := known.findConfirmed(ctx, c); err != nil || p.Result.Confirmed() || forgotten(p.Result) {
+		return p, err
+	}
+	result, last := client.Result{Reason: api.Reason_REASON_UNDECIDED}, o.file.Copies-1
+	switch lapsed := len(known.results) > last && !slices.ContainsFunc(known.results, isUndecided); {
+	case lapsed && known.results[last].Final():
+		result = known.results[last]
+	case len(spent) > 0:
+		result.Reason = api.Reason_REASON_INPUT_ABSENT
+	case lapsed:
+		result.Reason = api.Reason_REASON_EXPIRED
+	}
+	return Payment{Payment: o.signedCopy(o.copyFor(known.now(c.Info()), c.Info())), Result: result}, nil
 }
