@@ -11,7 +11,6 @@ import (
 
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -64,10 +63,7 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 		}
 		m, err := o.latest(cmd.Context())
 		if err == nil {
-			m, _, err = o.change(cmd.Context(), *dryRun, clustermap.Command{Verb: clustermap.ExpectIssuer, Issuer: issuer})
-		}
-		if err == nil && !*dryRun {
-			err = o.awaitMap(cmd.Context(), m.Version, protocol.Coordinator)
+			m, err = o.expectIssuer(cmd.Context(), issuer, *dryRun)
 		}
 		if err != nil {
 			return err

@@ -22,3 +22,23 @@ func TestTheExpectedIssuerNeedsItsLevelAndRealKeysAndOutlivesAFounding(t *testin
 		}
 	}
 }
+
+func TestTheExpectedIssuerIsDatedFromItsLevelOn(t *testing.T) {
+	r, expect := upgradedRig(t), Command{Verb: ExpectIssuer, Issuer: money.GenerateKey().Owner()}
+	wantDate := func(m *Map, version uint64) {
+		t.Helper()
+		if got := m.Topology.IssuerDate.Version; got != version {
+			t.Errorf("it dates from version %d, want %d", got, version)
+		}
+	}
+	r.want("", operator, Command{Verb: Finalise, Level: 1})
+	r.want("", operator, expect)
+	wantDate(r.Map, 0)
+	r.want("", operator, Command{Verb: Finalise, Level: 2})
+	wantDate(r.Map, r.Version)
+	before := r.Map
+	r.want("", operator, expect)
+	wantDate(r.Map, r.Version)
+	founded, _ := before.Refound(r.Nodes, time.Now(), r.Map)
+	wantDate(founded, r.Version)
+}

@@ -132,7 +132,7 @@ func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time, others
 		if last := lastChange(other.Changes); last > lastChange(next.Changes) && EpochOf(last) <= other.Epoch() {
 			next.Changes = lastOf(append(next.Changes, Change{"joined", last}), maxChanges)
 			next.keepAsLongAs(other)
-			next.Topology.Issuer = cmp.Or(other.Topology.Issuer, next.Topology.Issuer)
+			next.takeIssuerOf(other)
 		}
 	}
 	for name, provider := range next.Providers {

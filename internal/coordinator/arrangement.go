@@ -22,6 +22,7 @@ type arrangement struct {
 	moves  []protocol.Move // under way, all with the number that follows that of owners
 
 	needsStamps bool // for good; see stamps.go
+	expected    expectation
 }
 
 // A change is the part of a log entry that alters the arrangement. Zero fields alter nothing.
@@ -34,6 +35,7 @@ type change struct {
 	handOver  protocol.Handovers // that this group makes here, if their expiries are far enough off
 
 	needsStamps bool
+	expected    expectation
 }
 
 // An ending says how a move has ended, at both of its shards.
@@ -52,6 +54,7 @@ func (a *arrangement) apply(c *change, group uint16, latestExpiry int64) error {
 		return err
 	}
 	a.needsStamps = a.needsStamps || c.needsStamps
+	a.expected = cmp.Or(c.expected, a.expected)
 	if c.goal.Number > a.goal.Number {
 		a.goal = c.goal
 	}
@@ -143,6 +146,7 @@ func (a *arrangement) code(c *wire.Codec) {
 	if c.Since(release.Stamps) {
 		c.Bools(&a.needsStamps)
 	}
+	a.expected.code(c)
 }
 
 func (ch *change) code(c *wire.Codec) {
@@ -158,15 +162,17 @@ func (ch *change) code(c *wire.Codec) {
 	if c.Since(release.Stamps) {
 		c.Bools(&ch.needsStamps)
 	}
+	ch.expected.code(c)
 }
 
-// followMap proposes to log a new goal, and the need for stamps. That is all that a coordinator takes from the cluster's map
+// followMap proposes to log a new goal, the need for stamps, and the expected issuer. That is all that a coordinator takes from the cluster's map
 // into its log, and no goal changes an outcome: ranges and payments go only to groups that answer.
 func (l *leader) followMap() {
 	if t := l.topology; t.Goal.Number > l.ledger.goal.Number && t.GoalFits() && !l.proposer.changing() {
 		l.proposer.change().goal = t.Goal
 	}
 	l.logNeedForStamps()
+	l.logExpectation()
 }
 
 // progress reports what is left of the work for the latest goal.

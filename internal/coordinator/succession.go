@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -14,6 +15,42 @@ import (
 // The issuer is whoever owns the authority coin. There is one such coin, so its shard puts all mints and
 // successions in order, whatever their homes. No coordinator need know who the issuer is: a former one's coin is gone.
 
+// An expectation is the issuer that the operator expects. A node's copy of the map may be old, so the
+// log has it too, and binds every later leader. `kestrel issuer expect` waits until each group's log does.
+type expectation struct {
+	issuer  [sha256.Size]byte // see [digestOf]
+	version uint64            // of the map that named it; zero if that map's level had no such dates
+}
+
+func (e *expectation) code(c *wire.Codec) {
+	if !c.Since(release.Guards) {
+		return
+	}
+	if wire.Number(c, &e.version); e.version != 0 {
+		c.Fixed(e.issuer[:])
+	}
+}
+
+// expectation returns the map's or the log's, whichever is newer.
+func (c *common) expectation() expectation {
+	logged, date := c.ledger.expected, c.topology.IssuerDate
+	if logged.version > date.Version && logged.version != date.Overrules {
+		return logged
+	}
+	return expectation{digestOf(cmp.Or(c.topology.Issuer, c.Issuer.Owner)), date.Version}
+}
+
+func digestOf(issuer money.Owner) [sha256.Size]byte { return sha256.Sum256(issuer.Append(nil)) }
+
+func (l *leader) logExpectation() {
+	if l.topology.IssuerDate.Version == 0 || l.ledger.record.Level() < release.Guards || l.proposer.changing() {
+		return
+	}
+	if e := l.expectation(); e != l.ledger.expected {
+		l.proposer.change().expected = e
+	}
+}
+
 // orderMustWait reports whether a new order would leave another issuer than the operator expects, or is in a format that the log
 // has yet to reach. It depends on the map, so no order that has been admitted may be judged by it: that could then never end.
 func (c *common) orderMustWait(order []byte) bool {
@@ -21,11 +58,14 @@ func (c *common) orderMustWait(order []byte) bool {
 	if _, err := p.Decode(order); err != nil {
 		return false // [ledger.checkOrder] refuses it
 	}
+	if !p.PassesAuthority() && c.ledger.authorities.showSuccession() {
+		return true // a redeem by the first issuer, which no missing coin would stop
+	}
 	leaves := c.Issuer.Owner
 	if p.Format != money.Format1 && len(p.Outputs) > 0 {
 		leaves = p.Outputs[0].Owner
 	}
-	return c.ledger.record.Level().LacksFormatOf(order) || leaves != cmp.Or(c.topology.Issuer, c.Issuer.Owner)
+	return c.ledger.record.Level().LacksFormatOf(order) || digestOf(leaves) != c.expectation().issuer
 }
 
 // authorities are what a group's last orders have left, oldest first, for an issuer that has lost its wallet.
@@ -41,6 +81,14 @@ func (a *authorities) code(c *wire.Codec) {
 			(*a)[i] = bytes.Clone(raw)
 		}
 	}
+}
+
+// showSuccession reports whether the issuer of genesis is known to have been replaced.
+func (a authorities) showSuccession() bool {
+	return slices.ContainsFunc(a, func(raw []byte) bool {
+		left, err := money.DecodeAuthority(raw)
+		return err == nil && left.Lineage.Len() > 0
+	})
 }
 
 // noteAuthority takes a confirmed order that has passed its check.

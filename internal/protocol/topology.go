@@ -29,12 +29,21 @@ type Topology struct {
 	Retention Retention `json:"retention,omitzero"`
 	// Issuer is the one that the operator expects, or zero for that of genesis. A new order that would leave any other must wait.
 	Issuer money.Owner `json:"issuer,omitzero" level:"1"`
+	// IssuerDate lets a coordinator tell whether that is newer than the one in its log.
+	IssuerDate IssuerDate `json:"issuer_date,omitzero" level:"2"`
 	// CoinKeys are the later versions of the coin key that are in use. The list only grows.
 	CoinKeys CoinKeys `json:"coin_keys,omitzero" level:"1"`
 	// Restores lists the foundings of the cluster from a backup, oldest first.
 	Restores []Restore `json:"restores,omitzero" level:"1"`
 	// Level is that of the formats which nodes may write and send. It never falls.
 	Level release.Level `json:"level,omitzero"`
+}
+
+// An IssuerDate says since when the operator has expected an issuer.
+type IssuerDate struct {
+	Version uint64 `json:"version"` // of the map
+	// Overrules is a higher version that some coordinator has logged, and the map never had. That takes a leader which was stolen or damaged.
+	Overrules uint64 `json:"overrules,omitzero"`
 }
 
 // A Retention says how long coordinators keep outcomes. The zero value keeps them for ever.
