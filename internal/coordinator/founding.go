@@ -13,7 +13,11 @@ import (
 
 // A Founding makes the first checkpoint of a restored coordinator. It starts from the base's checkpoint, and is given only
 // the outcomes that stand. The replayed ledger would not do: it has confirmations that were not redone, and no outcome can be taken back.
-type Founding struct{ c *Coordinator }
+type Founding struct {
+	c *Coordinator
+	// sealedBefore trails the store's, if the base has sealed the buckets of payments that were in doubt.
+	sealedBefore *int64
+}
 
 // OpenFounding is [Open] for a founding.
 func OpenFounding(dir storage.FS, cp storage.Checkpoint, cfg Config) (Founding, error) {
@@ -22,7 +26,7 @@ func OpenFounding(dir storage.FS, cp storage.Checkpoint, cfg Config) (Founding, 
 	if err != nil {
 		return Founding{}, err
 	}
-	return Founding{c}, c.ledger.record.Begin(witness.Request{Level: release.Newest})
+	return Founding{c, new(min(c.ledger.outcomes.SealedBefore(), c.ledger.sealableBefore()))}, c.ledger.record.Begin(witness.Request{Level: release.Newest})
 }
 
 // Close frees the outcomes.
@@ -61,16 +65,21 @@ func (f Founding) Add(o *Outcomes) {
 	l := &f.c.ledger
 	b := &batch{admit: admit{refs: o.refs, orders: o.orders}, fates: make([]fate, len(o.refs)), open: len(o.refs)}
 	for i, stored := range l.outcomes.WhereAll(o.refs) {
-		if stored == outcome.Missing && o.refs[i].Expiry >= f.SealedBefore() {
+		if stored != outcome.Found && !f.Closed(o.refs[i]) {
 			l.decide(b, decision{uint32(i), fate{verdict: o.verdicts[i]}}, &f.c.Config)
 		}
 	}
 	l.storeConcluded()
 }
 
-// Outcome returns that of a payment which does not expire before [Founding.SealedBefore], or else 0. Goroutines may share it while nothing is added.
+// Closed reports whether it is too late to give a payment an outcome.
+func (f Founding) Closed(ref protocol.Ref) bool {
+	return ref.Expiry < f.SealedBefore() || ref.Expiry < f.c.ledger.outcomes.SealedBefore() && !f.c.ledger.inDoubt(ref)
+}
+
+// Outcome returns that of a payment which is not [Founding.Closed], or else 0. Goroutines may share it while nothing is added.
 func (f Founding) Outcome(ref protocol.Ref) protocol.Answer {
-	answer, _ := f.c.ledger.outcomes.Get(ref)
+	answer, _ := f.c.ledger.stored(ref)
 	return answer
 }
 
@@ -78,10 +87,11 @@ func (f Founding) Outcome(ref protocol.Ref) protocol.Answer {
 func (f Founding) JudgeOrder(ref protocol.Ref, bytes []byte) Order { return f.c.judgeOrder(ref, bytes) }
 
 // SealedBefore returns the expiry before which no outcome can be added.
-func (f Founding) SealedBefore() int64 { return f.c.ledger.outcomes.SealedBefore() }
+func (f Founding) SealedBefore() int64 { return *f.sealedBefore }
 
 // SealBefore moves that on, and writes out the buckets that it completes, to free their memory.
 func (f Founding) SealBefore(expiry int64, out storage.FS) error {
+	*f.sealedBefore = max(*f.sealedBefore, expiry)
 	outcomes := f.c.ledger.outcomes
 	if outcomes.SealBefore(expiry); !outcomes.WantsSave() {
 		return nil

@@ -47,8 +47,8 @@ func (c *Coordinator) askProofs(from protocol.Node, m *protocol.ProofAsk) {
 
 // findConfirmed takes a file that cannot be read for "no". The replica's own checks find the damage.
 func (l *ledger) findConfirmed(ref protocol.Ref) func() bool {
-	answer, where := l.outcomes.Get(ref)
-	if where == outcome.Pruned || !l.outcomes.Complete(ref) {
+	answer, where := l.stored(ref)
+	if where != outcome.OnDisk {
 		return func() bool { return answer == protocol.Confirmed }
 	}
 	read := l.outcomes.Read(ref)

@@ -181,7 +181,7 @@ func (w *Ledger) logged(ref protocol.Ref) Verdict {
 		return InTheLogs
 	case h.Outcome(ref) == protocol.InputAbsent:
 		return Rejected
-	case ref.Expiry < h.SealedBefore():
+	case h.Closed(ref):
 		return LongSettled
 	}
 	return ""
