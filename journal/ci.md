@@ -231,3 +231,23 @@ We infer that it was starved, and have not changed it. Validators' workers had b
 A rule for lists was too wide, a planted bug had escaped, a test of the stored data repeated a lost list under its old key, and a drain waited for a hidden group. [A fix that was undone](bugs/908-backlog-passes-for-the-usual-load.md) caused the fifth.
 
 That drain's test hung for four minutes, and most cores were idle meanwhile. A large job waits for nearly all the cores that real clusters may use, and no other may overtake it.
+
+At 5b6864ff the run took 2,180 s, and one of 754 jobs failed: the service's health check skipped its look at the files while other work held them. fce72bde mends that.
+
+## A run on a crowded host
+
+2027-01-09. At fce72bde the run took 3,559 s, and nine jobs failed, so the work was refused. All nine had passed one commit before, with another seed.
+Only the two ends of its log were kept, so **starvation is inferred.** The jobs took 64,289 core-seconds in place of 44,693. They used only 56% of the cores, though simulations were waiting for any that were idle.
+A build in the idle class took 404 s for 75 core-seconds, so real clusters had left nothing over. Six of the nine judge waits by the clock, and ran side by side.
+
+The schedule went by recorded costs alone, and some jobs cost twice as much there. It now also measures the machine.
+
+| way | verdict |
+|---|---|
+| Run a job again if the host stole time from it | Not built. That is rerunning a test until it passes. |
+| Longer deadlines, or data in memory | Not built. Both ease the tests. |
+| Always run fewer jobs at once | Not built. The quiet jobs alone take 23 minutes in turn, on every machine. |
+| **Start a job only if the measured load leaves room** | Taken. A live job waits while four fifths of the cores are taken. A quiet job joins no other while 8% of their time is stolen. Both go by the costs again once the run would not end in 75 minutes. |
+
+The two shares are guesses. No schedule helps a job from which the host takes whole seconds while it runs alone.
+The summary now gives each failure's last words and the time stolen from it, so that the end of a log is enough.

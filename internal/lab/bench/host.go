@@ -14,6 +14,7 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/cputime"
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/local"
@@ -128,9 +129,9 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 	}
 	servers := &record.Servers
 	servers.CPUSeconds, servers.WriteCalls = map[string]float64{}, map[string]int64{}
-	lastSent, lastBusy, lastStolen := uplink.Sent(), busy(), stolen()
+	lastSent, lastBusy, lastStolen := uplink.Sent(), cputime.Read().Busy, cputime.Read().Stolen
 	for at := time.Second; at <= r.Length && sleep.Until(ctx, r.StartAt.Add(at)); at += time.Second {
-		sent, nowBusy, nowStolen := uplink.Sent(), busy(), stolen()
+		sent, nowBusy, nowStolen := uplink.Sent(), cputime.Read().Busy, cputime.Read().Stolen
 		row := figures.Row{
 			figures.SentColumn: figures.Round(float64(sent-lastSent) / bytesPerMbit),
 			figures.BusyColumn: (nowBusy - lastBusy).Seconds(), figures.StealColumn: (nowStolen - lastStolen).Seconds(),

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/cputime"
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
@@ -96,9 +97,9 @@ func (m *meter) countElections(reports []health.Report) int64 {
 // sample adds a row at the end of each second: each role's sums over all five sites.
 func (m *meter) sample(ctx context.Context, start time.Time) {
 	last, lastSent, lastElections := maps.Clone(m.before), m.sentBefore, int64(0)
-	stalls, lastStolen := watchStalls(ctx, m.cluster.Config.Dir()), stolen()
+	stalls, lastStolen := watchStalls(ctx, m.cluster.Config.Dir()), cputime.Read().Stolen
 	for sleep.Until(ctx, start.Add(time.Duration(len(m.rows)+1)*time.Second)) {
-		sent, nowStolen := m.sent(), stolen()
+		sent, nowStolen := m.sent(), cputime.Read().Stolen
 		row := figures.Row{
 			"busiest_site_mbit":        figures.Round(float64(slices.Max(minus(sent, lastSent))) / bytesPerMbit),
 			figures.MachineStallColumn: float64(stalls.take().Milliseconds()),

@@ -79,10 +79,14 @@ func TestNamingATestRunsItAloneAndAMistypedNameIsRefused(t *testing.T) {
 
 // play runs jobs that take their usual time, and returns the second at which each began.
 func play(t *testing.T, cores int, jobs ...*job) map[string]int {
+	return playOn(t, machineOf(cores), jobs...)
+}
+
+func playOn(t *testing.T, m machine, jobs ...*job) map[string]int {
 	starts := map[string]int{}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		schedule(t.Context(), machineOf(cores), jobs, func(j *job) {
+		schedule(t.Context(), m, jobs, func(j *job) {
 			j.began = time.Now()
 			time.Sleep(time.Duration(j.usual.seconds) * time.Second)
 			if j.name == "broken" {
@@ -109,6 +113,41 @@ func TestLongJobsStartFirstAndQuietOnesLastOnCoresOfTheirOwn(t *testing.T) {
 	}
 	if all := slices.Concat(one.cpus, other.cpus); !slices.Equal(all, []int{0, 1, 2, 3}) {
 		t.Errorf("two quiet jobs had the cores %v", all)
+	}
+}
+
+func TestACrowdedMachineRunsFewerJobsAtOnceWhileThereIsTime(t *testing.T) {
+	for _, c := range []struct {
+		load     load
+		patience time.Duration
+		want     string
+	}{
+		{load{}, time.Hour, "map[a:0 b:0 c:100 d:106]"},
+		{load{taken: 0.9, stolen: 0.4}, time.Hour, "map[a:0 b:100 c:190 d:270]"},
+		{load{taken: 0.9, stolen: 0.4}, 300 * time.Second, "map[a:0 b:100 c:190 d:222]"},
+		{load{taken: 0.9, stolen: 0.4}, time.Minute, "map[a:0 b:0 c:100 d:100]"},
+	} {
+		m := machineOf(16)
+		m.load, m.patience = func() load { return c.load }, c.patience
+		got := playOn(t, m, sized("a", live, 2, 100), sized("b", live, 2, 90), sized("c", quiet, 2, 80), sized("d", quiet, 2, 70))
+		if fmt.Sprint(got) != c.want {
+			t.Errorf("with the load %v and %v to end in, the jobs began at %v, not at %v", c.load, c.patience, got, c.want)
+		}
+	}
+}
+
+func TestTheSummaryQuotesAFailure(t *testing.T) {
+	const output = `=== RUN   TestIt/a
+    a_test.go:12: too slow
+=== NAME  TestIt/b
+    a_test.go:14: fine
+--- FAIL: TestIt (0s)
+    --- PASS: TestIt/b (0s)
+    --- FAIL: TestIt/a (0s)
+FAIL
+`
+	if got := lastWords(output); got != "a_test.go:12: too slow" {
+		t.Errorf("it quotes %q", got)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"kestrel.example/kestrel/internal/lab/cputime"
 )
 
 // A job is one command.
@@ -30,6 +32,7 @@ type job struct {
 	cpus         []int // that it has to itself, in the quiet lane
 	began, ended time.Time
 	spent        cost
+	load         load // of the whole machine, while it ran
 	output       string
 	err          error
 }
@@ -38,8 +41,9 @@ func (j *job) String() string { return j.step + " " + j.name }
 
 func (j *job) run(ctx context.Context, m machine, scratch string) {
 	j.began = time.Now()
+	before := cputime.Read()
 	j.err = j.execute(ctx, append(m.wrapper(j), j.command...), scratch)
-	j.ended = time.Now()
+	j.ended, j.load = time.Now(), loadOf(cputime.Read().Since(before))
 	j.spent.seconds = j.ended.Sub(j.began).Seconds()
 	if j.judge != nil {
 		j.err = j.judge(j.output, j.err)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"time"
 
 	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 )
@@ -17,10 +18,15 @@ type machine struct {
 	privileged bool // it may make namespaces and loop devices
 	idleClass  bool // it has Linux's class for threads that give way to all others
 	vectorUnit bool // it can run all the kernels in internal/crypto
+
+	load     func() load
+	patience time.Duration // jobs wait for the load to fall only while the run can still end within this
 }
 
-func thisMachine() machine {
+func thisMachine(patience time.Duration) machine {
 	return machine{
+		load:       new(gauge).read,
+		patience:   patience,
 		cpus:       allowedCPUs(),
 		memoryGB:   memoryGB(),
 		privileged: exec.Command("unshare", "--net", "--mount", "losetup", "--find").Run() == nil,
@@ -55,7 +61,7 @@ func (m machine) wrapper(j *job) []string {
 	threads := fmt.Sprintf("GOMAXPROCS=%.0f", j.cores)
 	switch {
 	case j.lane == computing && m.idleClass:
-		return []string{"env", threads, "chrt", "--idle", "0"}
+		return []string{"env", threads, "nice", "-n", "19", "chrt", "--idle", "0"} // nice, so that the gauge can tell its work apart
 	case j.lane == computing:
 		return []string{"env", threads, "nice", "-n", "19"}
 	}

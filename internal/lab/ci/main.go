@@ -2,7 +2,7 @@
 //
 // A step, such as "lint" or "long", is a list of jobs (steps.go). A job is one command, and most run one test.
 // Tests are found by their build tags (tests.go). The jobs start longest first (schedule.go), by what they
-// cost in an earlier run (costs.go). The size of the machine decides how many run at once, and never
+// cost in an earlier run (costs.go). The size and the load (load.go) of the machine decide how many run at once, and never
 // what a test demands, unless the closing summary says so.
 package main
 
@@ -27,21 +27,22 @@ func main() {
 	list := flag.Bool("list", false, "print the jobs with their usual costs, and run none")
 	// This lets later runs start the longest jobs first. It is off because it writes to the source tree. Use it after adding a slow test. See journal/ci.md.
 	record := flag.Bool("record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
+	patience := flag.Duration("within", 75*time.Minute, "on a crowded machine run fewer jobs at once, for as long as the run can end within this")
 	flag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "usage: .ci/run [--list] [--record] [STEP...] [TEST...]")
+		fmt.Fprintln(os.Stderr, "usage: .ci/run [--list] [--record] [--within TIME] [STEP...] [TEST...]")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
-	if err := run(flag.Args(), *list, *record); err != nil {
+	if err := run(flag.Args(), *list, *record, *patience); err != nil {
 		fmt.Fprintln(os.Stderr, "==", err)
 		os.Exit(1)
 	}
 }
 
-func run(words []string, list, record bool) error {
+func run(words []string, list, record bool, patience time.Duration) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	began, m := time.Now(), thisMachine()
+	began, m := time.Now(), thisMachine(patience)
 	tests, err := findTests(".")
 	if err != nil {
 		return err

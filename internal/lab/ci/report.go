@@ -27,6 +27,9 @@ var progressLine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:|[a
 
 func printResult(out io.Writer, j *job, began time.Time) {
 	times := fmt.Sprintf("%.0f s, %.0f core-s, at %.0f s", j.spent.seconds, j.spent.coreSeconds, time.Since(began).Seconds())
+	if j.err != nil {
+		times += fmt.Sprintf(", with %.0f%% of the cores taken", 100*j.load.taken)
+	}
 	switch {
 	case j.err == errNoProgram: // the build has said why
 	case j.err != nil:
@@ -74,10 +77,30 @@ func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began 
 					again = append(again, match[1])
 				}
 			}
-			fmt.Fprintf(out, "FAILED: %s\n  to repeat it: %s\n", j, strings.Join(again, " "))
+			fmt.Fprintf(out, "FAILED: %s, with %.0f%% of the time stolen\n  %s\n  to repeat it: %s\n", j, 100*j.load.stolen, lastWords(j.output), strings.Join(again, " "))
 		}
 	}
 	return failed
+}
+
+// heading matches the lines with which the testing package says whose words follow, or how a test ended.
+var heading = regexp.MustCompile(`^ *(===|---) (\w+):? +(\S*)`)
+
+// lastWords returns the end of what the first test to fail said, or else of the whole output, for a reader who has only the end of the log.
+func lastWords(output string) string {
+	const most = 240
+	said, speaker := map[string][]string{}, ""
+	words := strings.Fields(output)
+	for line := range strings.Lines(output) {
+		if match := heading.FindStringSubmatch(line); match == nil {
+			said[speaker] = append(said[speaker], strings.Fields(line)...)
+		} else if speaker = match[3]; match[2] == "FAIL" && said[speaker] != nil {
+			words = said[speaker]
+			break
+		}
+	}
+	text := []rune(strings.Join(words, " "))
+	return string(text[max(len(text)-most, 0):])
 }
 
 func printSteps(out io.Writer, jobs []*job, m machine, began time.Time) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 )
 
 // A lane is a way to share the cores.
@@ -29,6 +30,12 @@ const (
 	threadSeconds = 120
 	// A live job that mostly sleeps still counts for this much, since starting a cluster takes several cores.
 	leastLiveCores = 1
+	// Whatever the recorded costs say, no live job starts if more than this share of the cores would then be taken.
+	mostTaken = 0.8
+	// No quiet job joins another while the host keeps back more than this share of the time that they want.
+	mostStolen = 0.08
+	// On a crowded machine, each core does this much of the recorded work in a second.
+	crowdedPace = 0.45
 )
 
 // expect looks up a job's usual cost, and decides from that how many cores it counts for.
@@ -56,9 +63,10 @@ var errNoProgram = errors.New("its program did not build")
 
 // schedule runs the jobs, each as soon as there is room for it, and the longest first. It reports them one at a time, as they end.
 func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job)) {
-	s := scheduler{machine: m, waiting: inOrder(jobs)}
+	s := scheduler{machine: m, waiting: inOrder(jobs), deadline: time.Now().Add(m.patience), started: map[*job]time.Time{}}
 	ended := make(chan *job)
 	for {
+		s.measure()
 		for j := s.next(); j != nil && ctx.Err() == nil; j = s.next() {
 			s.start(j)
 			go func() {
@@ -76,9 +84,12 @@ func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job
 			}
 			return
 		}
-		j := <-ended
-		s.running = without(s.running, j)
-		report(j)
+		select {
+		case j := <-ended:
+			s.running = without(s.running, j)
+			report(j)
+		case <-time.After(time.Second):
+		}
 	}
 }
 
@@ -98,6 +109,50 @@ func inOrder(jobs []*job) []*job {
 type scheduler struct {
 	machine
 	waiting, running []*job
+	started          map[*job]time.Time
+	deadline         time.Time
+	measured         *load // or nil, if there is no time to wait for it to fall
+}
+
+func (s *scheduler) measure() {
+	if s.measured = nil; s.timeNeeded() < time.Until(s.deadline).Seconds() {
+		s.measured = new(s.load())
+	}
+}
+
+// timeNeeded is how many seconds the waiting jobs may take on a crowded machine.
+// Quiet jobs suffer most from one, so the others leave them the time to run one by one.
+func (s *scheduler) timeNeeded() float64 {
+	var others, inTurn, packed, longest float64
+	for _, j := range s.waiting {
+		if j.lane == quiet {
+			inTurn, packed, longest = inTurn+j.usual.seconds, packed+j.usual.seconds*j.cores/float64(len(s.cpus)), max(longest, j.usual.seconds)
+		} else {
+			others += j.usual.coreSeconds / crowdedPace / float64(len(s.cpus))
+		}
+	}
+	if others > 0 {
+		return others + inTurn
+	}
+	return packed + longest
+}
+
+// isCrowdedFor reports whether a job should wait though the recorded costs leave room for it.
+// Those are too low on a slower machine, with a cold cache of builds, or while a host takes the cores away.
+func (s *scheduler) isCrowdedFor(j *job) bool {
+	if s.measured == nil {
+		return false
+	}
+	var unseen float64
+	for _, r := range s.running {
+		if r.lane != computing && time.Since(s.started[r]) < loadWindow {
+			unseen += r.cores
+		}
+	}
+	if j.lane == quiet {
+		return unseen > 0 || s.measured.stolen > mostStolen
+	}
+	return s.measured.taken+(unseen+j.cores)/float64(len(s.cpus)) > mostTaken
 }
 
 // next returns a job that may start now, if there is one. None overtakes a job of its kind that waits for cores,
@@ -140,9 +195,9 @@ func (s *scheduler) hasCoresFor(j *job) bool {
 		return used[computing] < cores // a thread too many costs nothing, and a large job must not keep the others waiting
 	case quiet:
 		othersWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane != quiet })
-		return !othersWait && usedLive+used[computing] == 0 && used[quiet]+j.cores <= cores
+		return !othersWait && usedLive+used[computing] == 0 && (used[quiet] == 0 || used[quiet]+j.cores <= cores && !s.isCrowdedFor(j))
 	default:
-		return usedLive == 0 || usedLive+j.cores <= cores*5/8
+		return usedLive == 0 || usedLive+j.cores <= cores*5/8 && !s.isCrowdedFor(j)
 	}
 }
 
@@ -152,6 +207,7 @@ func (s *scheduler) start(j *job) {
 			return slices.ContainsFunc(s.running, func(r *job) bool { return slices.Contains(r.cpus, cpu) })
 		})[:int(j.cores)]
 	}
+	s.started[j] = time.Now()
 	s.waiting, s.running = without(s.waiting, j), append(s.running, j)
 }
 
