@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -86,7 +87,7 @@ func (o operator) publishDrafts(ctx context.Context) (paths []string, _ error) {
 	}
 	o.nodes.AwaitValidators(ctx, o.cluster.Map().Version)
 	for _, path := range paths {
-		if err := os.Rename(filepath.Join(draftsDir(o.cluster), filepath.Base(path)), path); err != nil {
+		if err := durable.Rename(filepath.Join(draftsDir(o.cluster), filepath.Base(path)), path); err != nil {
 			return nil, err
 		}
 	}

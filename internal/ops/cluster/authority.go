@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -49,7 +50,7 @@ func NextAuthority(offline string, trust pki.Trust, lifetime time.Duration) (*pk
 	if err := os.RemoveAll(path); err != nil {
 		return nil, err
 	}
-	return next, errors.Join(next.Save(path), syncDir(offline))
+	return next, next.Save(path)
 }
 
 // IssuingAuthority reads the key of the authority that issues in a trust.
@@ -70,7 +71,7 @@ func PromoteAuthority(offline string, trust pki.Trust) error {
 	if next, err := pki.LoadAuthority(path); err != nil || next.ID() != trust.Issuing() {
 		return nil
 	}
-	return os.Rename(path, filepath.Join(offline, authorityName))
+	return durable.Rename(path, filepath.Join(offline, authorityName))
 }
 
 // RunsHere reports whether a node's directory is beside the cluster file, as in a trial.

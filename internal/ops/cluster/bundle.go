@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -32,7 +33,7 @@ func (c *Cluster) SplitIntoBundles() (bundles map[string]*Cluster, err error) {
 				return nil, err
 			}
 		}
-		if err := os.Rename(c.nodeFile(node, ""), bundles[endpoint.Host].nodeFile(node, "")); err != nil {
+		if err := durable.Rename(c.nodeFile(node, ""), bundles[endpoint.Host].nodeFile(node, "")); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
@@ -257,7 +258,7 @@ func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 			}
 		}
 	}
-	return cmp.Or(syncDir(nodes), syncDir(filepath.Dir(u.dir)))
+	return cmp.Or(durable.SyncDir(nodes), durable.SyncDir(filepath.Dir(u.dir)))
 }
 
 func (u *Unpacking) installNode(node BundledNode, owner Owner) error {

@@ -10,13 +10,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/money"
 )
 
 // WriteSecret creates a file that only its owner can read, and any directories
 // above it. It never replaces a file, which might be the last copy of a key.
 func WriteSecret(path string, secret []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -24,7 +25,10 @@ func WriteSecret(path string, secret []byte) error {
 		return err
 	}
 	_, err = file.Write(secret)
-	return errors.Join(err, file.Sync(), file.Close())
+	if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncName(path)); err != nil {
+		return errors.Join(err, os.Remove(path)) // or half a key would pass for one that must be kept
+	}
+	return nil
 }
 
 // ReadSecret reads a file, unless others than its owner could have done so too.

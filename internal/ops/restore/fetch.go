@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
@@ -247,10 +248,10 @@ func (f *fetching) finish(ctx context.Context, n *Fetched) error {
 	if err == nil && n.Empty {
 		err = os.RemoveAll(data)
 	}
-	if err := cmp.Or(err, os.MkdirAll(filepath.Dir(n.home()), 0o755)); err != nil {
+	if err := cmp.Or(err, durable.MkdirAll(filepath.Dir(n.home()), 0o755)); err != nil {
 		return err
 	}
-	if err := os.Rename(n.draftHome(), n.home()); err != nil {
+	if err := durable.Rename(n.draftHome(), n.home()); err != nil {
 		return err
 	}
 	return os.RemoveAll(n.draftHome() + ".token")

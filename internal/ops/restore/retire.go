@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/node"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
@@ -185,7 +186,7 @@ func writeRecord(path string, first []byte, stretches []stretch, log *storage.Lo
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("the node is retired, but its record is not written (%w): mend that, and run the command again", err)
 	}
-	return os.Rename(draft, path)
+	return durable.Rename(draft, path)
 }
 
 // A record is one whose signature is good.
