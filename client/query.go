@@ -195,30 +195,6 @@ func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c
 	return all, nil
 }
 
-// Audit totals the money in existence, which needs the auditor's role. If the audit fails
-// at one site, it tries the others in turn. After an error it is safe to try again.
-func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
-	var tried []string
-	var failures []error
-	for range c.config.Sites {
-		// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
-		live, err := c.liveValidator(ctx, tried)
-		if err != nil {
-			return nil, errors.Join(append(failures, err)...)
-		}
-		response, err := live.audit.RunAudit(ctx, connect.NewRequest(&api.RunAuditRequest{}))
-		if err == nil {
-			return response.Msg.Audit, nil
-		}
-		// A site that is cut off from the others is live too, and would be found again.
-		tried, failures = append(tried, live.site), append(failures, fmt.Errorf("auditing at site %s: %w", live.site, err))
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, errors.Join(failures...)
-}
-
 // liveValidator returns one that answers, at a site which has not been tried.
 func (c *Client) liveValidator(ctx context.Context, tried []string) (validator, error) {
 	return ask(ctx, c, infoTimeout, func(ctx context.Context, v validator) (validator, error) {

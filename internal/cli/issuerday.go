@@ -93,7 +93,7 @@ func reportCommand() *cobra.Command {
 		for try := 0; try == 0 || try < 2 && !agreesWith(audit, records); try++ { // an order may settle between the two questions
 			err := auditor.call(cmd.Context(), func(ctx context.Context, c *client.Client) (err error) {
 				defer showProgress(cmd, "auditing")()
-				audit, err = runAudit(ctx, c)
+				audit, err = runAudit(client.WithTwoSites(ctx), c)
 				return err
 			})
 			if err == nil {
