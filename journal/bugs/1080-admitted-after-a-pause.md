@@ -1,0 +1,26 @@
+# 1080. A paused coordinator confirms payments long after their expiry
+
+Mended. 2027-01-09.
+
+## How it showed
+
+An outside test of the core paused a coordinator's leader while no other could be elected. Captures that were signed 7 to 24 s after their reservation's deadline were then confirmed, in 8 of 11 pauses. That broke RT1 and S8.
+
+## Cause
+
+A leader that did not know the agreed time went on admitting by its old log time. It also dated heartbeats by when it read them, so those that had waited in its sockets passed for the present.
+
+## Fix
+
+A leader starts no batch while the time is unknown. A heartbeat tells the time only if its echo proves, by our own clock, that it was sent within about a second, plus the slack of slow links.
+The tests are `TestALeaderThatDoesNotKnowTheTimeAdmitsNothing` and `TestHeartbeatsThatHaveWaitedDoNotTellTheTime`.
+
+The leader's own clock would be simpler to go by, but one fast clock would then stop payments.
+
+## Cost
+
+After a pause, payments wait for one more exchange of heartbeats. They also wait while the heartbeats of three followers take over a second longer than the group has allowed for.
+
+## Attack
+
+The tester's script holds: all 100 late captures expired. A host whose monotonic clock stands still during the pause, as some suspended machines' do, was not tried.
