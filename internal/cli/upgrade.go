@@ -224,6 +224,11 @@ It is refused unless every node says that it works at that level, or is at a sit
 		if len(u.OldBackups) > 0 {
 			return errors.New("nothing was changed. " + adviseBackups(u) + " If one has ended for good, revoke its credential")
 		}
+		if u.Level+1 < release.Newest { // the map would refuse only the last step, when the others can no longer be undone
+			if err := checkAllWorkAt(release.Newest, u, without); err != nil {
+				return err
+			}
+		}
 		for level := u.Level + 1; level <= release.Newest; level++ { // the map skips none
 			if err := o.raiseLevel(cmd.Context(), level, without); err != nil {
 				return fmt.Errorf("%w\nIt is safe to run this command again", err)
@@ -231,6 +236,17 @@ It is refused unless every node says that it works at that level, or is at a sit
 		}
 		return out.print(result, "The cluster is now at level %d. The release before can no longer run in it.", release.Newest)
 	})
+}
+
+func checkAllWorkAt(level release.Level, u clustermap.Upgrade, without protocol.SiteSet) error {
+	for _, s := range u.Sites {
+		for _, r := range s.Releases {
+			if node := r.Nodes[0]; !r.Levels.Has(level) && !without.Has(node.Site) {
+				return fmt.Errorf("nothing was changed: %s runs %s, which would stop at level %d: restart it with this program", node, r.Program, level)
+			}
+		}
+	}
+	return nil
 }
 
 func (o operator) raiseLevel(ctx context.Context, level release.Level, without protocol.SiteSet) error {
