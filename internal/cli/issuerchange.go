@@ -63,7 +63,7 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 		}
 		m, err := o.latest(cmd.Context())
 		if err == nil {
-			m, err = o.expectIssuer(cmd.Context(), issuer, *dryRun)
+			m, err = o.expectIssuer(cmd.Context(), m, issuer, *dryRun)
 		}
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // newHeir makes a key in the file heir.key, and returns the address of an issuer with that one holder.
@@ -29,10 +28,10 @@ func TestAnIssuerIsNotCalledExpectedWhileACoordinatorIsSilent(t *testing.T) {
 	d := newDesk(t)
 	heir, coordinators := d.newHeir(), d.Config.Map().Topology.Nodes(protocol.Coordinator)
 	d.Kill(coordinators...)
-	if _, err := d.try("", "issuer expect + "+heir); !strings.Contains(fmt.Sprint(err), "has not logged it") {
+	if _, err := d.try("", "issuer expect + "+heir); !strings.Contains(fmt.Sprint(err), "may still take") {
 		t.Fatalf("with no coordinator running, it gives %v", err)
 	}
-	if _, err := d.try("", fmt.Sprint("issuer expect + ", d.Config.Genesis.Issuer())); !strings.Contains(fmt.Sprint(err), "does not answer") {
+	if _, err := d.try("", fmt.Sprint("issuer expect + ", d.Config.Genesis.Issuer())); !strings.Contains(fmt.Sprint(err), "nothing was changed") {
 		t.Fatalf("calling it off gives %v", err)
 	}
 	if err := d.Restart(coordinators...); err != nil {
@@ -45,26 +44,27 @@ func TestAnIssuerIsNotCalledExpectedWhileACoordinatorIsSilent(t *testing.T) {
 	d.run("", fmt.Sprint("issuer expect + ", d.Config.Genesis.Issuer()))
 }
 
-func TestTheFirstIssuerIsNotExpectedOnceItHasBeenReplaced(t *testing.T) {
+func TestTheFirstIssuerIsExpectedAgainAndReturns(t *testing.T) {
 	d := newDesk(t)
 	d.create("treasury")
-	heir := d.newHeir()
-	d.run("", "issuer expect + "+heir)
-	d.awaitIssuers("the validators knew of the successor", func() bool {
-		_, err := d.try("", "issuer succeed + --wallet @treasury --valid-for 10m --order @order "+heir)
-		return err == nil
-	})
-	for _, key := range []string{d.Config.TrialIssuerKeyPath(0), d.Config.TrialIssuerKeyPath(1), "@heir.key"} {
-		d.run("", "issuer sign --yes @order --key "+key)
+	insist := func(command string) {
+		d.awaitIssuers(command+" succeeded", func() bool {
+			_, err := d.try("", command)
+			return err == nil
+		})
 	}
-	d.awaitIssuers("the succession settled", func() bool {
-		_, err := d.try("", "issuer submit + --wallet @treasury @order")
-		return err == nil
-	})
-	d.awaitIssuers("two sites had applied it", func() bool {
-		return twoSitesSay(d.Reports(t.Context()), func(r health.Report) bool { return r.Coordinator.IssuerChanged })
-	})
-	if _, err := d.try("", fmt.Sprint("issuer expect + ", d.Config.Genesis.Issuer())); !strings.Contains(fmt.Sprint(err), "has been replaced") {
-		t.Errorf("it gives %v", err)
+	for i, next := range []string{d.newHeir(), d.Config.Genesis.Issuer().String()} {
+		d.run("", "issuer expect + "+next)
+		d.awaitIssuers("the map said whether the issuer has changed", func() bool {
+			m, _ := d.Admin.Latest(t.Context())
+			return m.Topology.Issuer.String() == next && m.Topology.IssuerDate.Changed == (i > 0)
+		})
+		order := fmt.Sprint("@order", i)
+		insist("issuer succeed + --wallet @treasury --valid-for 10m --order " + order + " " + next)
+		for _, key := range []string{d.Config.TrialIssuerKeyPath(0), d.Config.TrialIssuerKeyPath(1), "@heir.key"} {
+			d.run("", "issuer sign --yes "+order+" --key "+key)
+		}
+		insist("issuer submit + --wallet @treasury " + order)
 	}
+	insist("redeem 5 + --wallet @treasury --trial-key " + d.Config.TrialIssuerKeyPath(0) + " --trial-key " + d.Config.TrialIssuerKeyPath(1))
 }

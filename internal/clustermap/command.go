@@ -72,7 +72,10 @@ type Command struct {
 	Level     release.Level              `json:"level,omitzero"`
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
 	Issuer    money.Owner                `json:"issuer,omitzero" level:"1"`
-	Overrules uint64                     `json:"overrules,omitzero" level:"2"`
+
+	// These two go with Issuer; see [protocol.IssuerDate].
+	Overrules     uint64 `json:"overrules,omitzero" level:"2"`
+	IssuerChanged bool   `json:"issuer_changed,omitzero" level:"2"`
 
 	// The map's leader fills in the rest, whatever the caller sent.
 	Caller Caller `json:"caller"`
@@ -232,7 +235,7 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.retain(c.Seconds, min(c.At, c.Facts.Now.Unix())) // so one clock that is ahead deletes nothing early
 	case ExpectIssuer:
 		m.Topology.Issuer, err = c.Issuer, c.Issuer.Check()
-		m.dateIssuer(c.Overrules)
+		m.dateIssuer(protocol.IssuerDate{Overrules: c.Overrules, Changed: c.IssuerChanged})
 	case UseCoinKey:
 		err = m.useCoinKey(c.Amount, reports)
 	case Wait:

@@ -7,9 +7,10 @@ import (
 )
 
 // dateIssuer has the coordinators log the expected issuer, if there is one and their level allows it.
-func (m *Map) dateIssuer(overrules uint64) {
+func (m *Map) dateIssuer(date protocol.IssuerDate) {
 	if t := &m.Topology; t.Level >= release.Guards && t.Issuer != (money.Owner{}) {
-		t.IssuerDate = protocol.IssuerDate{Version: m.Version, Overrules: overrules}
+		date.Version = m.Version
+		t.IssuerDate = date
 	}
 }
 

@@ -44,7 +44,7 @@ func (m *Map) finalise(level release.Level, without protocol.SiteSet, facts Fact
 		}
 	}
 	m.Topology.Level = level
-	m.dateIssuer(m.Topology.IssuerDate.Overrules)
+	m.dateIssuer(m.Topology.IssuerDate)
 	return nil
 }
 

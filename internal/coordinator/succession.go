@@ -20,6 +20,7 @@ import (
 type expectation struct {
 	issuer  [sha256.Size]byte // see [digestOf]
 	version uint64            // of the map that named it; zero if that map's level had no such dates
+	changed bool              // see [protocol.IssuerDate]
 }
 
 func (e *expectation) code(c *wire.Codec) {
@@ -28,6 +29,7 @@ func (e *expectation) code(c *wire.Codec) {
 	}
 	if wire.Number(c, &e.version); e.version != 0 {
 		c.Fixed(e.issuer[:])
+		c.Bools(&e.changed)
 	}
 }
 
@@ -37,7 +39,7 @@ func (c *common) expectation() expectation {
 	if logged.version > date.Version && logged.version != date.Overrules {
 		return logged
 	}
-	return expectation{digestOf(cmp.Or(c.topology.Issuer, c.Issuer.Owner)), date.Version}
+	return expectation{digestOf(cmp.Or(c.topology.Issuer, c.Issuer.Owner)), date.Version, date.Changed}
 }
 
 func digestOf(issuer money.Owner) [sha256.Size]byte { return sha256.Sum256(issuer.Append(nil)) }
@@ -58,7 +60,7 @@ func (c *common) orderMustWait(order []byte) bool {
 	if _, err := p.Decode(order); err != nil {
 		return false // [ledger.checkOrder] refuses it
 	}
-	if !p.PassesAuthority() && c.ledger.authorities.showSuccession() {
+	if !p.PassesAuthority() && (c.expectation().changed || c.ledger.authorities.showSuccession()) {
 		return true // a redeem by the first issuer, which no missing coin would stop
 	}
 	leaves := c.Issuer.Owner
@@ -66,6 +68,12 @@ func (c *common) orderMustWait(order []byte) bool {
 		leaves = p.Outputs[0].Owner
 	}
 	return c.ledger.record.Level().LacksFormatOf(order) || digestOf(leaves) != c.expectation().issuer
+}
+
+func isSuccession(order []byte) bool {
+	var p money.Payment
+	_, err := p.Decode(order)
+	return err == nil && p.Kind == money.Succession
 }
 
 // authorities are what a group's last orders have left, oldest first, for an issuer that has lost its wallet.

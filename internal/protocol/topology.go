@@ -44,6 +44,8 @@ type IssuerDate struct {
 	Version uint64 `json:"version"` // of the map
 	// Overrules is a higher version that some coordinator has logged, and the map never had. That takes a leader which was stolen or damaged.
 	Overrules uint64 `json:"overrules,omitzero"`
+	// Changed says that a succession had settled by then, so that every order must spend the authority coin.
+	Changed bool `json:"changed,omitzero"`
 }
 
 // A Retention says how long coordinators keep outcomes. The zero value keeps them for ever.

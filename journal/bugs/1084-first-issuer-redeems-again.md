@@ -10,19 +10,21 @@ A redeem in format 1 spends no authority coin. So only the expected issuer held 
 
 - [Bug 1083](1083-old-holders-mint-at-a-silent-coordinator.md) deals with old maps.
 - A coordinator that has confirmed a succession, or any later order, takes no such redeem again, whoever is expected (`TestTheFirstIssuerRedeemsNothingAtAHomeThatHasSeenItReplaced`).
-- `issuer expect` refuses the first issuer if any group reports that, or if a group is silent (`TestTheFirstIssuerIsNotExpectedOnceItHasBeenReplaced`).
+- Before `issuer expect` names the first issuer again, it waits until no group is working on a succession, and asks whether one has settled. Every group logs that answer with the expectation. The command asks again afterwards, in case one has settled meanwhile.
+  The tests are `TestTheFirstIssuerIsExpectedAgainAndReturns`, `TestTheFirstIssuerReturnsButRedeemsOnlyWithTheAuthorityCoin` and `TestALeaderReportsASuccessionUntilItHasEnded`.
 
 Barring format 1 as soon as any successor has been expected would be simpler. But a change could then not be called off, which is promised.
 
 ## Cost
 
-The first change of issuer cannot be called off while a coordinator is out of reach.
+The first change of issuer cannot be called off while a coordinator is out of reach. If the first holders have returned, only an upgraded wallet can prepare their redeems.
 
 ## What is left
 
-A group that has confirmed none of those orders does not know of the succession. It takes the redeem if the map expects the first issuer again. That needs an operator who changes the map without the command, or calls the change off just as it settles.
+A group that has confirmed none of those orders does not know of the succession. It takes the redeem if the map expects the first issuer again. That needs a cluster below level 2, or an operator who changes the map without this release's command.
 `TestTheFirstIssuerRedeemsNothingAtAnyHome` shows it. The cure is for the groups to tell one another, before the succession is called confirmed.
 
 ## Attack
 
-None yet.
+The first fix had the command refuse the first issuer once it had been replaced. A tester showed two faults in that on real programs. A succession that was in doubt settled after the change had been called off, and the first issuer then redeemed.
+And the first holders could never return, nor call off a later change if they had. The present fix is the answer to both.

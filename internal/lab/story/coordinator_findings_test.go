@@ -11,7 +11,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A group learns of a succession only from the orders that it confirms itself.
+// A group learns of a succession only from its own orders, and from `kestrel issuer expect`. This map was changed in some other way.
 func TestTheFirstIssuerRedeemsNothingAtAnyHome(t *testing.T) {
 	s := newStage(t)
 	first, spare := s.coinAt(left), s.coinAt(left)

@@ -58,3 +58,36 @@ func TestTheFirstIssuerRedeemsNothingAtAHomeThatHasSeenItReplaced(t *testing.T) 
 	b := a.successor().expecting(issuer.Owner, protocol.IssuerDate{Version: 8})
 	b.ends(b.order(money.Redeem, 5, coins{spare}, nil), protocol.TooEarly)
 }
+
+func TestTheFirstIssuerReturnsButRedeemsOnlyWithTheAuthorityCoin(t *testing.T) {
+	s := newStage(t)
+	first, spare := s.coinAt(left), s.coinAt(left)
+	a := s.open(first, spare).expecting(heir.Owner(), protocol.IssuerDate{Version: 7})
+	away, heirs := a.toHeir(first)
+	a.ends(away, protocol.Confirmed)
+	other := s.elect(1).expecting(issuer.Owner, protocol.IssuerDate{Version: 8, Changed: true}).successor()
+	other.ends(other.order(money.Redeem, 5, coins{spare}, nil), protocol.TooEarly)
+	back, _ := other.passing(heirs, away.Outputs[0], issuer.Owner, heir, issuerKeys[0], issuerKeys[1])
+	other.ends(back, protocol.Confirmed)
+}
+
+func TestALeaderReportsASuccessionUntilItHasEnded(t *testing.T) {
+	s := newStage(t)
+	first := s.coinAt(left)
+	a := s.open(first).expecting(heir.Owner(), protocol.IssuerDate{Version: 7})
+	want := func(l *leader, ended, changed bool) {
+		t.Helper()
+		if c := describe(l).Coordinator; c.SuccessionsEnded != ended || c.IssuerChanged != changed {
+			t.Errorf("it reports %+v", c)
+		}
+	}
+	want(a, true, false)
+	succession, _ := a.toHeir(first)
+	a.submit(succession)
+	want(a, false, false)
+	a.commit()
+	b := a.successor()
+	want(b, false, false)
+	b.ends(succession, protocol.Confirmed)
+	want(b, true, true)
+}
