@@ -97,3 +97,18 @@ func TestALeaderPrunesNothingForTheTimeThatItWasPaused(t *testing.T) {
 	s.settle(leader)
 	leader.expectOutcome(p, protocol.Confirmed)
 }
+
+func TestAShortPauseDoesNotCountTowardsTheRetention(t *testing.T) {
+	const seconds = 8
+	s := newStage(t)
+	in := s.coinAt(left)
+	leader := s.open(in)
+	leader.SetTopology(keeping(seconds/2, s.agreed))
+	p := leader.payment(coins{in}, coins{s.coinAt(right)})
+	s.agreed++
+	p.Expiry = s.agreed
+	leader.ends(p, protocol.Confirmed)
+	s.now, s.agreed = s.now+seconds*time.Second, s.agreed+seconds
+	leader.ends(leader.payment(coins{in}, nil), protocol.InputAbsent)
+	leader.expectOutcome(p, protocol.Confirmed)
+}
