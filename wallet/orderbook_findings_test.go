@@ -22,3 +22,22 @@ func TestNoOrderIsBookedBeforeItWasSent(t *testing.T) {
 		t.Errorf("it is booked %s before it was sent", sent.Sub(booked))
 	}
 }
+
+// The wallet cannot be told that an order's file was never written, so it takes that order's coin for as dear as any other.
+func TestARedeemThatWasNeverSavedMakesNoOtherVoid(t *testing.T) {
+	for unsaved := range 2 {
+		l, ctx, w := newLedger(), t.Context(), create(t)
+		var orders []*wallet.Order
+		for _, value := range []uint64{100, 101} {
+			must(w.Submit(ctx, l, signed(must(w.PrepareMint(ctx, l, w.Address(), value, 0)))))
+			orders = append(orders, must(w.PrepareRedeem(ctx, l, value, time.Hour)))
+		}
+		wantError(t, orders[unsaved].Save(t.TempDir()+"/missing/order"), "no such file")
+		orders[unsaved] = must(w.PrepareRedeem(ctx, l, 99, time.Hour))
+		for _, order := range orders {
+			if p, err := w.Submit(ctx, l, signed(order)); !p.Result.Confirmed() {
+				t.Errorf("an order that was saved is %s: %v", p.Result, err)
+			}
+		}
+	}
+}

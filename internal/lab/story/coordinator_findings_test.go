@@ -4,8 +4,10 @@ package story
 
 import (
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/money"
@@ -55,4 +57,43 @@ func TestTwoPaymentsWithOneTagAreNotBothConfirmed(t *testing.T) {
 	first := a.payment(coins{in}, coins{s.coinAt(left)})
 	a.ends(first, protocol.Confirmed)
 	a.ends(protocol.Swap{Ref: first.Ref, Inputs: coins{in}, Outputs: coins{s.coinAt(right)}}, protocol.InputAbsent)
+}
+
+// A shard ignores every move with a lower number than its latest, and the coordinator never skips one.
+func TestAForgedMoveNumberStopsNoLaterMove(t *testing.T) {
+	s := newStage(t)
+	coin := s.coinAt(third)
+	a := s.open(coin)
+	s.orderMove(third, moveOf(1000, coin, third, left), protocol.CalledOff)
+	a.aim(1, left, right)
+	for range 12 {
+		s.run([]int{left, right, third}, a)
+		s.carry()
+	}
+	if owned := describe(s.shards[third]).Shard.Ranges; owned > 0 {
+		t.Errorf("the drained shard still has %d ranges", owned)
+	}
+}
+
+// No replica knows whose archive answers.
+func TestALeaderWhoseArchiveIsAwayMakesWay(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	old := r.swap(r.coins[1:2], coins{r.coin(100)})
+	r.expect(old, protocol.Confirmed)
+	home := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&old.Tag)}
+	for range 10 { // each makes a save, and those bind the first one's bucket
+		r.expect(r.swapAt(home), protocol.InputAbsent)
+		r.World.Run(30 * time.Second)
+	}
+	r.mount = func(dir storage.FS) storage.FS { return awayDir{dir, new(true)} }
+	r.Host(home).Kill()
+	if err := r.Host(home).Start(); err != nil {
+		t.Fatal(err)
+	}
+	r.World.Run(2 * time.Minute)
+	for began := r.Now(); r.submit(old) != protocol.Confirmed; r.World.Run(time.Second) {
+		if r.Now()-began > time.Minute {
+			t.Fatal("an outcome that four sites can read has had no answer for a minute")
+		}
+	}
 }
