@@ -30,3 +30,4 @@ For those three seconds a window has room for 1.25 times the usual load, unless 
 ## What is left
 
 At 0.8 of the processors the backlog still outlasts the bound: `kestrel-lab sim --fault recovery --seed 129308303053132` has a p99 of 1.0 s two seconds after the return, and had 0.8 s before this fix. The pause itself must become shorter.
+At fce72bde, seeds 6 and 41 of the first 45 of `sim --fault one-port` also had a relapse, with a p99 of 798 and 901 ms. Neither is traced.

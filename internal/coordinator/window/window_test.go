@@ -237,19 +237,20 @@ func TestADelayThatTheFollowersShareIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
-func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
-	longestQueue := func(noise time.Duration) time.Duration {
-		r := warmRig(1)
-		r.offer(610_000, time.Second)
-		for i := range 20 * time.Second / tick {
-			r.noise = noise
-			if r.offer(10_000, tick); i == 200 { // it has found out what the link carries
-				r.forget()
-			}
+func longestQueueWith(noise time.Duration) time.Duration {
+	r := warmRig(1)
+	r.offer(610_000, time.Second)
+	for i := range 20 * time.Second / tick {
+		r.noise = noise
+		if r.offer(10_000, tick); i == 200 { // it has found out what the link carries
+			r.forget()
 		}
-		return r.longestQueue
 	}
-	if noisy, calm := longestQueue(5*ms), longestQueue(0); noisy > calm+5*ms {
+	return r.longestQueue
+}
+
+func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
+	if noisy, calm := longestQueueWith(5*ms), longestQueueWith(0); noisy > calm+5*ms {
 		t.Errorf("the link's queue reached %v, and %v without the noise", noisy, calm)
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/lab/seed"
+	restoring "kestrel.example/kestrel/internal/ops/restore"
 )
 
 func TestADisasterAmidFaultsIsRestored(t *testing.T) {
 	first, paths := seed.Next(), Paths{}
-	for seed := first; seed < first+24; seed++ {
+	for seed := first; seed < first+40; seed++ {
 		result := Run(seed, Options{Restore: true})
 		if len(result.Violations) > 0 {
 			t.Fatalf("kestrel-lab sim --restore --seed %d: %q", seed, result.Violations)
@@ -19,7 +20,7 @@ func TestADisasterAmidFaultsIsRestored(t *testing.T) {
 			paths[path] += count
 		}
 	}
-	if paths["a complete log"] == 0 {
-		t.Errorf("no log was complete: %v", paths)
+	if paths["a complete log"] == 0 || paths["a claim: "+string(restoring.Redone)] == 0 {
+		t.Errorf("no log was complete, or no claim was redone: %v", paths)
 	}
 }

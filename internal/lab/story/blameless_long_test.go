@@ -278,15 +278,19 @@ func TestOneSiteThatGetsNoAnswersDisturbsNoMove(t *testing.T) {
 
 // Probes pass, so nobody can tell whose fault it is. The coordinator leaves with the shard, once.
 func TestAShardThatGetsNoOrdersMovesACoordinatorOnlyOnce(t *testing.T) {
+	payBesideASiteThatGetsNoOrders(t, 1200*time.Millisecond, 1)
+}
+
+func payBesideASiteThatGetsNoOrders(t *testing.T, limit time.Duration, elections uint64) {
 	r := newGatheredCluster(t)
 	r.Filter = func(_, to protocol.Node, frame []byte) bool {
 		kind := protocol.KindOf(frame)
 		return to.Site != leadingSite || kind != protocol.KindOrders && kind != protocol.KindRelay
 	}
 	before := [...]uint64{r.termOf(protocol.Coordinator, 0), r.termOf(protocol.Coordinator, 1)}
-	r.requirePayment(1, 1200*time.Millisecond)
+	r.requirePayment(1, limit)
 	for group, term := range before {
-		if n := r.termOf(protocol.Coordinator, uint16(group)) - term; n > 1 {
+		if n := r.termOf(protocol.Coordinator, uint16(group)) - term; n > elections {
 			t.Errorf("coordinator %d had %d elections", group, n)
 		}
 	}
