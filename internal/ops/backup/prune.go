@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/ops/store"
 )
 
 // Pruned says what [Prune] has done, or would do.
@@ -122,11 +125,24 @@ func (r Reader) needed(ctx context.Context, newest Record, before time.Time) (ke
 	return kept, names, nil
 }
 
-// remove writes the mark first, so that a pruning which is killed leaves nothing that looks like damage.
+// remove writes the mark first, so that a pruning which is killed leaves nothing that looks like damage. A full store
+// first gives up needless objects, from the oldest on, until the mark fits. A kill just then leaves a base damaged that was to go.
 func (r Reader) remove(ctx context.Context, credential *pki.Credential, first uint64, names []string) error {
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(path.Base(a), path.Base(b)) }) // each begins with its number
 	mark := numbered(prunedFolder, first)
 	text, err := sign(credential, r.Ledger, mark, time.Now().UTC())
-	if err = cmp.Or(err, r.putOnce(ctx, mark, text)); err != nil && !errors.Is(err, errTaken) { // by an earlier pruning's
+	if err != nil {
+		return err
+	}
+	err = r.putOnce(ctx, mark, text)
+	for _, name := range names {
+		if store.IsFull(err) && !strings.HasPrefix(name, prunedFolder) { // the last mark counts until this one is there
+			if err = r.Store.Delete(ctx, name); err == nil {
+				err = r.putOnce(ctx, mark, text)
+			}
+		}
+	}
+	if err != nil && !errors.Is(err, errTaken) { // by an earlier pruning's
 		return err
 	}
 	for _, err := range inOrder(len(names), recordsAhead, func(i int) (any, error) { return nil, r.Store.Delete(ctx, names[i]) }) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"syscall"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -75,11 +76,13 @@ func (s s3) explain(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
+	switch said := minio.ToErrorResponse(err); {
+	case said.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
-	case minio.PreconditionFailed:
+	case said.Code == minio.PreconditionFailed:
 		err = fs.ErrExist
+	case said.StatusCode == http.StatusInsufficientStorage, strings.HasSuffix(said.Code, "QuotaExceeded"):
+		err = fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", s.bucket, s.key(name), err)
 }

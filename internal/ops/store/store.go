@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +30,9 @@ var (
 	ErrTooLarge = fmt.Errorf("it has over %d MiB, which no object may", MaxObjectBytes>>20)
 	ErrStalled  = fmt.Errorf("the store has not answered in %s", Patience)
 )
+
+// IsFull reports whether a Put failed for lack of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // A Store is safe for concurrent use. Names are paths, with slashes.
 type Store interface {
