@@ -64,7 +64,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		if err != nil {
 			return err
 		}
-		credential, err := c.Credential(protocol.Provider, *credentialPath)
+		credential, err := c.Signer(protocol.Provider, *credentialPath)
 		if err != nil {
 			return err
 		}

@@ -79,8 +79,19 @@ func (c *Cluster) tagKeyPath(node protocol.Node) string { return c.nodeFile(node
 
 // NodeCredential reads a node's own credential.
 func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
+	return c.loadForNode(node, pki.LoadCredential)
+}
+
+// NodeSigner is [Cluster.NodeCredential] for signing files, which an expired one may do.
+func (c *Cluster) NodeSigner(node protocol.Node) (*pki.Credential, error) {
+	return c.loadForNode(node, pki.LoadSigner)
+}
+
+type credentialLoader func(path, authorityPath string) (*pki.Credential, error)
+
+func (c *Cluster) loadForNode(node protocol.Node, load credentialLoader) (*pki.Credential, error) {
 	path := c.nodeCredentialPath(node)
-	credential, err := pki.LoadCredential(path, c.CAPath())
+	credential, err := load(path, c.CAPath())
 	if errors.Is(err, pki.ErrExpired) || errors.Is(err, fs.ErrPermission) {
 		return nil, err
 	} else if err != nil {
@@ -95,10 +106,19 @@ func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
 // Credential reads a caller's credential, and checks that it has the role. An
 // empty path means the one that the cluster started with.
 func (c *Cluster) Credential(role protocol.Role, path string) (*pki.Credential, error) {
+	return c.loadForCaller(role, path, pki.LoadCredential)
+}
+
+// Signer is [Cluster.Credential] for signing files, which an expired one may do.
+func (c *Cluster) Signer(role protocol.Role, path string) (*pki.Credential, error) {
+	return c.loadForCaller(role, path, pki.LoadSigner)
+}
+
+func (c *Cluster) loadForCaller(role protocol.Role, path string, load credentialLoader) (*pki.Credential, error) {
 	if path == "" {
 		path = c.CredentialPath(role, DefaultName)
 	}
-	credential, err := pki.LoadCredential(path, c.CAPath())
+	credential, err := load(path, c.CAPath())
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string, diskMay
 	}
 	home := filepath.Dir(c.DataDir(self))
 	first, unsaved := os.ReadFile(c.TestamentPath(self))
-	credential, err := c.NodeCredential(self)
+	credential, err := c.NodeSigner(self)
 	if err != nil && (unsaved != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return done, err
 	}
