@@ -117,6 +117,9 @@ that leave "data" or a directory count again only once the other sites have prov
 			return fmt.Errorf("nothing has changed: %w", err)
 		}
 		defer stopped.release()
+		if replicas, err = stopped.inUse(); err != nil {
+			return fmt.Errorf("nothing has changed: %w", err)
+		}
 		if err := stopped.each(func(n protocol.Node, _ string) error { return checkAnchorPlace(c, n, place, *data) }); err != nil {
 			return fmt.Errorf("nothing has changed: %w", err)
 		}
@@ -194,14 +197,34 @@ func holdStopped(c *cluster.Cluster, replicas []protocol.Node) (stoppedReplicas,
 	return s, nil
 }
 
-// each has the cluster use the files of each one that the map still has, and calls a function with its host.
+// inUse returns the replicas that [stoppedReplicas.each] visits, or an error if there are none.
+func (s stoppedReplicas) inUse() (replicas []protocol.Node, _ error) {
+	err := s.each(func(n protocol.Node, _ string) error {
+		replicas = append(replicas, n)
+		return nil
+	})
+	if err == nil && len(replicas) == 0 {
+		err = errors.New("the map no longer has these replicas here: run this on the host that they have moved to")
+	}
+	return slices.Compact(replicas), err
+}
+
+// each has the cluster use the files of each one that the map has not given up, and calls a function with its host.
 func (s stoppedReplicas) each(do func(n protocol.Node, host string) error) error {
 	for _, r := range s.held {
 		s.cluster.RunAs(r.node, r.generation)
-		if host := s.cluster.HostOf(r.node, r.generation).Host; host != "" {
-			if err := do(r.node, host); err != nil {
+		host := s.cluster.HostOf(r.node, r.generation).Host
+		if host == "" && !s.cluster.Map().Knows(r.node, r.generation) {
+			continue
+		} else if host == "" { // it is newer than all that this host has kept of the map, as on a new disk
+			credential, err := s.cluster.NodeCredential(r.node)
+			if err != nil {
 				return err
 			}
+			host = credential.Host()
+		}
+		if err := do(r.node, host); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -48,6 +48,9 @@ A coordinator whose folder is new fetches from its peers whatever its earlier on
 			return fmt.Errorf("nothing has changed: %w", err)
 		}
 		defer stopped.release()
+		if replicas, err = stopped.inUse(); err != nil {
+			return fmt.Errorf("nothing has changed: %w", err)
+		}
 		if err := stopped.each(func(n protocol.Node, host string) error {
 			if err := makeArchiveFolder(c, n, dir); err != nil {
 				return err
