@@ -24,6 +24,7 @@ import (
 //
 // More may have lost theirs. So a replica that votes leaves a record with all four peers, at every start, and a founder also waits a little
 // for its fourth answer. Two peers that have kept their records then stop a second founding, and so does one that can be reached.
+// A bundle that is no longer fresh needs all four peers, so that one record stops it wherever that is.
 
 // foundedToken is recorded for a replica that votes, by a peer that lacks its true token. No unpacking has it.
 const foundedToken = "founded"
@@ -62,8 +63,8 @@ func record(path string, token []byte) (first bool, err error) {
 }
 
 // ClaimFromPeers asks the other replicas of a group of genesis whether the holder of a token
-// may found this one. It asks until one has refused, or three have agreed and each has had its time to answer.
-func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string) (granted bool, err error) {
+// may found this one. It asks until one has refused, or as many as are needed have agreed and each has had its time to answer.
+func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string, needed int) (granted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type word struct {
@@ -84,7 +85,7 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 		}()
 	}
 	var agreed, tried protocol.SiteSet
-	for patience := time.After(attemptTimeout); agreed.Len() < protocol.Majority || patience != nil && tried.Len() < protocol.Sites-1; {
+	for patience := time.After(attemptTimeout); agreed.Len() < needed || patience != nil && tried.Len() < protocol.Sites-1; {
 		select {
 		case w := <-words:
 			if tried |= protocol.SetOf(w.site); w.verdict == refuses {

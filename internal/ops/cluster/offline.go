@@ -70,7 +70,7 @@ func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
 	if !node.Role.HasLog() {
 		return err
 	}
-	return errors.Join(err, pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
+	return errors.Join(err, bundle.dateBundle(node), pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
 }
 
 // writeNode gives a node what its role needs, and no more.

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// Four sites are installed again. Only site e remembers the first founding, and it is away at first.
+func TestKeptBundlesFoundNothingWhileTheFifthSiteIsAway(t *testing.T) {
+	dated := func(from time.Duration) func(string) error {
+		return func(path string) error {
+			return os.WriteFile(path, []byte(time.Now().Add(from).Format(time.RFC3339)), 0o600)
+		}
+	}
+	for name, age := range map[string]func(string) error{"old": dated(-25 * time.Hour), "a clock that is behind": dated(48 * time.Hour), "undated": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			f := newFounders(t)
+			must(0, age(filepath.Join(f.DataDir(founder), "..", "written.txt")))
+			must(0, os.WriteFile(filepath.Join(f.DataDir(founder.At(4)), "..", "founder-a"), []byte("founded"), 0o600))
+			path := f.unpack(f.FoundingText(founder))
+			f.open(1, 2, 3)
+			if founded, err := f.start(path, 3*time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("without site e, founded is %t, and the error %v", founded, err)
+			}
+			f.open(4)
+			if founded, err := f.start(path, time.Minute); founded || err != nil {
+				t.Errorf("with site e, founded is %t, and the error %v", founded, err)
+			}
+		})
+	}
+}
+
+func TestAnUndatedBundleFoundsANewClusterOfFiveSites(t *testing.T) {
+	f := newFounders(t)
+	must(0, os.Remove(filepath.Join(f.DataDir(founder), "..", "written.txt")))
+	f.open(1, 2, 3, 4)
+	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Minute); !founded || err != nil {
+		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+}
