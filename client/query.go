@@ -110,12 +110,18 @@ func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
 func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
 	ask := c.outcomes.ask
 	if wantsTwoSites(ctx) {
-		ask = c.agreement.outcomes.ask
+		ask = c.agreedOutcomes
 	}
 	results, err := ask(ctx, refs)
 	if err := c.journal.keepOutcomes(ctx, refs, results); err != nil {
 		return nil, err
 	}
+	return results, err
+}
+
+func (c *Client) agreedOutcomes(ctx context.Context, refs []money.Ref) ([]Result, error) {
+	results, err := askSameLedger(ctx, c, c.agreement.outcomes, refs)
+	c.memory.remember(refs, results)
 	return results, err
 }
 
@@ -136,7 +142,7 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
 	if wantsTwoSites(ctx) {
-		return c.agreement.coins.ask(ctx, coins)
+		return askSameLedger(ctx, c, c.agreement.coins, coins)
 	}
 	return c.coins.ask(ctx, coins)
 }
