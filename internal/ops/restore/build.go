@@ -124,7 +124,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.work(ctx, ledger); err != nil {
 		return Built{}, err
 	}
-	if err := errors.Join(p.checkClock(), p.compareBooks(terms)); err != nil {
+	if err := errors.Join(p.checkClock(), p.checkSuccessions(), p.compareBooks(terms)); err != nil {
 		return Built{}, err
 	}
 	if err := p.addHomes(first, ledger.Homes()); err != nil {

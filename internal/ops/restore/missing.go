@@ -17,6 +17,9 @@ func (p *planning) judgeClaimFiles() {
 	if p.Span == (protocol.Span{}) {
 		return
 	}
+	for _, name := range p.revoked {
+		p.note("%s has no credential left. If it could still pay after %s, give it a new one with which to sign its claims, as docs/restore.md says.", name, instant(p.ClaimsSince))
+	}
 	stopped := p.stoppedAt().Unix()
 	for _, f := range p.input.Claims {
 		var lack string
@@ -63,6 +66,18 @@ func (p *planning) compareBooks(books Terms) error {
 		return fmt.Errorf("the ledger has redeemed %s, and not %s, %s", p.Redeemed, books.Redeemed, advice)
 	case books.Redeemed == "" && p.Span != protocol.Span{} && (p.Redeemed != "0" || leftOut):
 		return errors.New("a lost mint could hide a lost redeem from the supply: add --redeemed, with all that the issuer's books say was ever redeemed")
+	}
+	return nil
+}
+
+// checkSuccessions fails if the ledger would lack one that a provider saw confirmed. It changes neither total of the books, and
+// its loss would give the authority coin back to the former issuer.
+func (p *planning) checkSuccessions() error {
+	for _, c := range p.Report.Claims {
+		if c.Succession && c.Confirmed && (c.Verdict == UnchosenOrder || c.Verdict == LacksAnInput) {
+			return fmt.Errorf("%s saw succession %s confirmed, and without it the former issuer could mint again. If the new issuer's books have it, "+
+				"--choose it and the orders before it, which must be claimed too. If not, the claim is false: ask for a file without it", c.Providers[0], c.ID)
+		}
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/store"
-	"kestrel.example/kestrel/money"
 )
 
 // Each of these shows a loss that docs/known-issues.md lists, and so fails.
@@ -28,11 +27,8 @@ func TestARestoreLosesNoPaymentOfASilentProvider(t *testing.T) {
 }
 
 func TestABuildNoticesALostSuccession(t *testing.T) {
-	d, heir := newDesk(t).base(), money.KeyFromSeed(money.Seed{2})
-	succession := d.sign(money.Payment{
-		Format: money.Format3, Kind: money.Succession, Secret: money.NewSecret(),
-		Inputs: []money.Coin{d.authority()}, Outputs: []money.Output{{KeyVersion: money.FirstKeyVersion, Owner: heir.Owner()}},
-	}, 1, d.issuerKeys[0], d.issuerKeys[1], heir)
+	d := newDesk(t).base()
+	succession := d.succession() // which nobody claims
 	if built, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil && len(built.Orders) == 0 {
 		t.Errorf("the build lacks succession %s, so the former issuer can mint again", succession.id)
 	}

@@ -88,6 +88,7 @@ type planning struct {
 	records  []*record
 	maps     []*clustermap.Map // the stored one first
 	newest   *clustermap.Map
+	revoked  []string // the silent providers that have no credential left
 	input    Input
 }
 
@@ -343,8 +344,12 @@ func (p *planning) openClaims(ctx context.Context) error {
 	}
 	err = reading.Wait()
 	for _, name := range slices.Sorted(maps.Keys(joined.Providers)) {
-		if len(joined.Providers[name].Serials) > 0 && !slices.ContainsFunc(p.input.Claims, func(f ClaimFile) bool { return f.Provider == name }) {
-			p.Silent = append(p.Silent, name)
+		if slices.ContainsFunc(p.input.Claims, func(f ClaimFile) bool { return f.Provider == name }) {
+			continue
+		}
+		good := func(serial string) bool { return !slices.Contains(joined.Revoked, serial) }
+		if p.Silent = append(p.Silent, name); !slices.ContainsFunc(joined.Providers[name].Serials, good) { // the map does not say since when
+			p.revoked = append(p.revoked, name)
 		}
 	}
 	return err

@@ -49,11 +49,12 @@ type PaymentReport struct {
 
 // A ClaimReport says what has become of a claim.
 type ClaimReport struct {
-	ID        string   `json:"id"`
-	Providers []string `json:"providers"`
-	Proven    bool     `json:"proven"`
-	Confirmed bool     `json:"confirmed"` // by a provider's word
-	Order     bool     `json:"order"`     // of the issuer's
+	ID         string   `json:"id"`
+	Providers  []string `json:"providers"`
+	Proven     bool     `json:"proven"`
+	Confirmed  bool     `json:"confirmed"` // by a provider's word
+	Order      bool     `json:"order"`     // of the issuer's
+	Succession bool     `json:"succession"`
 	PaymentReport
 }
 
@@ -91,6 +92,12 @@ func (p *payment) report(hasher *coinkey.Hasher) PaymentReport {
 		r.Tag = hex.EncodeToString(p.Tag[:])
 	}
 	return r
+}
+
+func (p *payment) isSuccession() bool {
+	var order money.Payment
+	_, err := order.Decode(p.orderBytes())
+	return err == nil && order.Kind == money.Succession
 }
 
 func (w *Ledger) noteOrder(o *coordinator.Order) {
@@ -132,7 +139,7 @@ func (w *Ledger) noteDoubts(s *step) {
 func (w *Ledger) describe(claims []*claim) {
 	r, hasher, claimed := &w.Report, w.Keys.NewHasher(), map[held]bool{}
 	for _, c := range claims {
-		told := ClaimReport{c.id.String(), c.providers, c.proven, c.asserted, c.order != nil, c.report(hasher)}
+		told := ClaimReport{c.id.String(), c.providers, c.proven, c.asserted, c.order != nil, c.isSuccession(), c.report(hasher)}
 		told.Verdict = c.result()
 		r.Claims = append(r.Claims, told)
 		for _, provider := range c.providers {

@@ -1,0 +1,55 @@
+package restore_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+func (s *story) succession() *pay {
+	heir := money.KeyFromSeed(money.Seed{2})
+	return s.sign(money.Payment{
+		Format: money.Format3, Kind: money.Succession, Secret: money.NewSecret(),
+		Inputs: []money.Coin{s.authority()}, Outputs: []money.Output{{KeyVersion: money.FirstKeyVersion, Owner: heir.Owner()}},
+	}, 1, s.issuerKeys[0], s.issuerKeys[1], heir)
+}
+
+func TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed(t *testing.T) {
+	d, o := newDesk(t).base(), allDestroyed
+	succession := d.succession()
+	o.Claims = filepath.Join(d.dir, "claims")
+	d.writeClaims(o.Claims, protocol.Provider, succession)
+	wantError[restore.Built](t, "the former issuer could mint again")(d.afresh().Build(t.Context(), o, wholeSupply))
+	o.Chosen = []money.ID{succession.id}
+	if built := must(d.afresh().Build(t.Context(), o, wholeSupply)); len(built.Orders) != 1 {
+		t.Errorf("the orders are %+v", built.Orders)
+	}
+}
+
+func TestWithTheCoordinatorsWholeLogsNoClockSetsTheNewClustersTime(t *testing.T) {
+	s := newStory(t).audit()
+	s.complete, s.Now = []backup.Group{home}, s.Now.AddDate(1, 0, 0)
+	halfKnown := s.transfer(1, s.coinAt(0)).admitted().prepared(0).claimed()
+	r := s.restore()
+	if r.wantStanding(halfKnown); r.LogTime != s.time+s.Machines.Limits.WindowSeconds+1 {
+		t.Errorf("the new cluster starts %d s after the old one ended", r.LogTime-s.time)
+	}
+}
+
+func TestThePlanNamesARevokedProviderThatHasSentNoClaims(t *testing.T) {
+	d := newDesk(t).base()
+	d.Cluster.Map().Providers["default"] = clustermap.Provider{}
+	d.shipMap(must(d.Cluster.Credential(protocol.Provider, "")).Serial)
+	if plan := must(d.Plan(t.Context(), allDestroyed)); len(plan.Silent) != 1 || len(plan.Notes) != 1 {
+		t.Errorf("%v are silent, and the notes are %q", plan.Silent, plan.Notes)
+	}
+	o, _ := d.claimAs(d.issuing(), "default", d.transfer(1, d.coinAt(0)))
+	if plan := must(d.Plan(t.Context(), o)); len(plan.Silent) != 0 || plan.Redone != 1 {
+		t.Errorf("with claims under a new credential, the plan is %+v", plan)
+	}
+}
