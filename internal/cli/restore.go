@@ -251,6 +251,6 @@ In any later one that replica is empty, and copies its peers' state.
 				text += ", and is empty, since it has been fetched before"
 			}
 		}
-		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. A group starts once four sites run.%s", build, text)
+		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. A group starts once four sites run, or after a day all five.%s", build, text)
 	})
 }

@@ -66,11 +66,11 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
-	err := o.writeNode(bundle, node, bundle.Endpoint(node), mapName)
+	err := errors.Join(o.writeNode(bundle, node, bundle.Endpoint(node), mapName), bundle.dateBundle(node))
 	if !node.Role.HasLog() {
 		return err
 	}
-	return errors.Join(err, bundle.dateBundle(node), pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
+	return errors.Join(err, pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
 }
 
 // writeNode gives a node what its role needs, and no more.

@@ -35,6 +35,7 @@ type Unpacking struct {
 	Skipped   []string // the directories of the awaited nodes that the host lacks
 	NewTrust  bool     // the host has another ca.pem now
 	from, dir string
+	kept      bool // it is a copy of the bundle from which the host was installed
 }
 
 // A BundledNode is one node's directory in a bundle.
@@ -144,8 +145,20 @@ func (u *Unpacking) addNode(name string) error {
 	if err != nil {
 		return err
 	}
+	if !isNew && cameFrom(home, source) {
+		if u.kept = true; !bytes.Equal(held, brought) {
+			return fmt.Errorf("%s is a first bundle, and %s has had another credential since it was installed: remove every copy of the bundle", u.from, name)
+		}
+	}
 	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, HadCredential: bytes.Equal(held, brought), generation: credential.Generation})
 	return nil
+}
+
+// cameFrom reports whether a node that is installed has had a first bundle before. Only one ever has a replica's [FoundingMarker].
+func cameFrom(home, source string) bool {
+	held, _ := os.ReadFile(filepath.Join(home, writtenName))
+	brought, err := os.ReadFile(filepath.Join(source, writtenName))
+	return err == nil && bytes.Equal(held, brought) || exists(filepath.Join(source, "data", FoundingMarker))
 }
 
 // ownFile returns a file in a node's directory that did not come from its first bundle, or "" if there is none or the bundle only renews it.
@@ -241,6 +254,9 @@ func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 		}
 	}
 	for _, name := range []string{checkersName, FileName, trustName} {
+		if u.kept && exists(filepath.Join(u.dir, name)) { // which may have been changed since
+			continue
+		}
 		if err := u.copy(name, 0o644); err != nil {
 			return err
 		}
