@@ -1,0 +1,31 @@
+# 1040. Four sites' kept bundles found a second ledger
+
+Partly mended. 2027-01-09. K10 and K13 in the list of 1bac1a95, from a review.
+
+## How it showed
+
+On real processes, 500 was minted. Four sites were then installed again from bundles that were two days old, while the fifth was down. The status said that payments were settling, and the audit balanced at 0.
+
+## Cause
+
+Three peers may let a replica be founded, and four new installations let one another.
+
+## Fix
+
+Each first bundle has the time of its writing. One that is over a day old, or undated like those of earlier releases, needs all four peers. [The options](../founding-once.md).
+
+## Tests
+
+`TestKeptBundlesFoundNothingWhileTheFifthSiteIsAway` and `TestAnUndatedBundleFoundsANewClusterOfFiveSites`. In the run above the four sites now wait, and the fifth refuses them when it returns.
+
+## Cost
+
+A replica whose first start comes over a day after `init` or `restore fetch` waits while any peer is away. An earlier release's `unpack` refuses the new bundles, for their file `written.txt`.
+
+## What is left
+
+Bundles that are used twice within their first day, which `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger` shows. Five sites that are all installed again, or four with an earlier release's program.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,34 @@
+# 1041. A client acts on a ledger that lacks a payment which it saw confirmed
+
+Partly mended. 2027-01-09. K10, K13 and K14 in the list of 1bac1a95, from a review.
+
+## How it showed
+
+On real processes, a bank's service paid, and ran on while four sites were installed again. It then accepted 700 that was minted in the second ledger.
+
+## Cause
+
+The client kept nothing of what it had been told.
+
+## Fix
+
+It remembers the latest payment that two sites confirmed. After three seconds without an answer, it asks two sites about that before it passes on the next. While they deny it, `Send` and all questions to two sites give `ErrLedgerWentBack`. [The options](../founding-once.md).
+
+## Tests
+
+`TestAClientDoesNotActOnALedgerThatLacksItsConfirmation` and `TestNoRestorePruningOutageOrSingleLiarStopsAClient`. In the run above the service now refuses the receipt.
+
+## Cost
+
+The first answer after a silence takes one more question, and up to a second longer. A busy client asks nothing more.
+
+## What is left
+
+- A client forgets at a restart, which `TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation` shows. So single commands are not guarded, nor is a client that never asks two sites.
+- Payments that were sent before the check can settle in the wrong ledger, and the client goes on repeating them.
+- If the check has no verdict within a second, answers pass until it has.
+- It covers one payment, and so one coordinator. Validators check nothing.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,30 @@
+# What a restore cannot know
+
+2027-01-09. No second reader has tried to refute the first argument yet. The others have cures that are still to be built.
+
+## Payments that nobody claims
+
+Take two runs that agree up to the backup's end. In one a payment is then confirmed, and in the other it is rejected. All disks that had the outcome are destroyed.
+The restore has the same input in both, whether the provider is silent in both or claims it in both. So it is wrong in one.
+Only waiting for the backup before each confirmation would avoid that, and would make the backup a sixth replica whose loss stops payments.
+`TestARestoreLosesNoPaymentOfASilentProvider` shows it. A capture that nobody claims, against a reclaim that is claimed, is the same case.
+
+## A succession that nobody claims
+
+The build could demand the present issuer's address, as it does the supply. That stops every restore by the released manual, since any of them might lack a first succession.
+`TestABuildNoticesALostSuccession` shows the loss. [A claimed one](bugs/1045-build-drops-a-claimed-succession.md) now stops the build.
+
+## The time, if a coordinator's log may lack its end
+
+The new time must be past every expiry that the old cluster admitted, so it needs a bound on when that ended. A clock that is a year ahead looks like a restore a year later.
+The times in claims and records give no such bound: the cluster may have run on after either. The cure is to let the new cluster's first three clocks end the lost span, which needs a new level.
+`TestAClockThatIsAheadDoesNotSetARestoredClustersTime` shows it.
+
+The lead of one window opens time locks early, which `TestNoTimeLockOpensEarlyAfterARestore` shows.
+
+| option | cost |
+|---|---|
+| `fetch` waits until the window has passed. | Five more minutes without any payment. A merchant cannot capture meanwhile either, so a deadline in those minutes is still missed. |
+| Validators hold back payments that use a time lock, until their hosts' clocks reach it. | Validators read no clock today. A merchant's time to capture still ends early. |
+
+[With complete logs](bugs/1046-complete-logs-need-no-clock.md) no clock is used.
