@@ -125,18 +125,17 @@ func (d *demo) stayUp(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	if err := d.suggest(listener.Addr()); err != nil {
-		return err
-	}
 	if d.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, d.Duration)
 		defer cancel()
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return console.New(console.Tested(d.sites.Admin), &controls{ctx: ctx, sites: d.sites}).Serve(ctx, listener)
-	})
+	page := console.New(console.Tested(d.sites.Admin), &controls{ctx: ctx, sites: d.sites})
+	if err := d.suggest(page.URL(listener)); err != nil {
+		return err
+	}
+	group.Go(func() error { return page.Serve(ctx, listener) })
 	group.Go(func() error { return d.runTraffic(ctx) })
 	return errors.Join(group.Wait(), errors.Join(d.sites.Crashes()...))
 }

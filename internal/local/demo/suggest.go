@@ -1,7 +1,6 @@
 package demo
 
 import (
-	"net"
 	"os"
 	"regexp"
 	"strings"
@@ -15,7 +14,7 @@ import (
 var suggestions = template.Must(template.New("").Funcs(template.FuncMap{"quote": Quote}).Parse(`
 {{- $cluster := print "--cluster " (quote .Cluster.Path) }}
 {{- $curl := print "curl -sS --cacert " (quote .Cluster.CAPath) " --cert " (quote .Provider) " -H 'Content-Type: application/json'" }}
-The console is at http://{{.Console}}/
+The console is at {{.Console}}
 Take any two sites down there, and watch the payments go on.
 
 Next, in another terminal:
@@ -38,7 +37,7 @@ Next, in another terminal:
 {{if .Duration}}The demo stays up for {{.Duration}}.{{else}}The demo stays up until Ctrl-C.{{end}}
 `))
 
-func (d *demo) suggest(console net.Addr) error {
+func (d *demo) suggest(consoleURL string) error {
 	workDir, err := os.Getwd()
 	if err != nil {
 		return err
@@ -52,7 +51,7 @@ func (d *demo) suggest(console net.Addr) error {
 		"WorkDir":  workDir,
 		"Program":  d.Program,
 		"Duration": d.Duration,
-		"Console":  console,
+		"Console":  consoleURL,
 		"Cluster":  c,
 		"Provider": c.CredentialPath(protocol.Provider, cluster.DefaultName),
 		"API":      c.Nodes[protocol.Node{Role: protocol.Validator}].APIURL(),

@@ -1,18 +1,21 @@
 // Package console serves a page that shows how a cluster is.
 //
 // The page is built into the program and loads nothing from elsewhere. It is
-// drawn from the nodes' own reports, so it works when there is no majority. It
-// has no login: whoever can reach its port can read it, and no other web site
-// that their browser visits can read it or press its buttons.
+// drawn from the nodes' own reports, so it works when there is no majority. Its
+// address ends in a secret, so neither another user of the machine nor another
+// web site that the browser visits can read it or press its buttons.
 package console
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,6 +57,7 @@ type Controls interface {
 type Console struct {
 	source   Source
 	controls Controls
+	secret   string // begins every path. A cookie would also go to other users' ports on the same host.
 
 	controlling sync.Mutex // so that Controls need not be safe for concurrent use
 
@@ -70,7 +74,12 @@ type state struct {
 
 // New returns a console, which has buttons only if controls is not nil.
 func New(source Source, controls Controls) *Console {
-	return &Console{source: source, controls: controls}
+	return &Console{source: source, controls: controls, secret: rand.Text()}
+}
+
+// URL returns the address of the page, once the console serves on l. Whoever knows it is let in.
+func (c *Console) URL(l net.Listener) string {
+	return "http://" + l.Addr().String() + "/" + c.secret + "/"
 }
 
 // Serve watches the cluster and serves the page until ctx ends.
@@ -84,7 +93,7 @@ func (c *Console) Serve(ctx context.Context, l net.Listener) error {
 	c.poll(ctx, past)
 	watching.Go(func() { c.watch(ctx, past) })
 
-	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: admin.RequestTimeout, WriteTimeout: responseTimeout}
+	server := &http.Server{Handler: c.guard(c.routes()), ReadTimeout: admin.RequestTimeout, WriteTimeout: responseTimeout}
 	return listen.ServeHTTP(ctx, server, l, portLimits)
 }
 
@@ -148,17 +157,28 @@ func (c *Console) act(w http.ResponseWriter, act func() error) {
 	}
 }
 
-// guard keeps other web sites out. A site can point its own name at this
+// guard keeps out whoever lacks the secret, and other web sites. A site can point its own name at this
 // address and so pass for the same origin, which is why names are refused.
-func guard(next http.Handler) http.HandlerFunc {
-	next = http.NewCrossOriginProtection().Handler(next)
+func (c *Console) guard(next http.Handler) http.HandlerFunc {
+	next = http.NewCrossOriginProtection().Handler(http.StripPrefix("/"+c.secret, next))
 	return func(w http.ResponseWriter, r *http.Request) {
 		if host := (&url.URL{Host: r.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
 			http.Error(w, "open the console by its IP address, or as localhost", http.StatusForbidden)
 			return
 		}
 		conn := listen.ConnOf(r)
-		conn.Admit(conn.Source(), nil) // there is no login, so an address is all that tells callers apart
+		secret, _, hasSlash := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		if subtle.ConstantTimeCompare([]byte(secret), []byte(c.secret)) == 0 {
+			conn.TurnAway(w)
+			http.Error(w, "open the whole address that the console printed when it started", http.StatusForbidden)
+			return
+		}
+		if !hasSlash { // the page's links are relative
+			http.Redirect(w, r, "/"+c.secret+"/", http.StatusFound)
+			return
+		}
+		conn.Admit(conn.Source(), nil) // all have one secret, so an address is all that tells callers apart
+		w.Header().Set("Referrer-Policy", "same-origin")
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		next.ServeHTTP(w, r)

@@ -94,8 +94,9 @@ func serve(t *testing.T, source Source, controls Controls) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go New(source, controls).Serve(t.Context(), l)
-	return "http://" + l.Addr().String()
+	c := New(source, controls)
+	go c.Serve(t.Context(), l)
+	return strings.TrimSuffix(c.URL(l), "/")
 }
 
 func send(t *testing.T, method, url string, change func(*http.Request)) (status int, body string) {
@@ -158,5 +159,23 @@ func TestHistoryIsBoundedAndIgnoresRestarts(t *testing.T) {
 	cluster.validator = health.Validator{}
 	if last := h.add(time.Now(), cluster.Gather(t.Context()))[maxSamples-1]; last.Confirmed != 0 || last.P99MS != 0 {
 		t.Errorf("after a restart: %+v", last)
+	}
+}
+
+func TestWhoeverKnowsOnlyThePortCanNeitherReadNorPress(t *testing.T) {
+	cluster := new(fakeCluster)
+	url, another := serve(t, cluster, cluster), serve(t, new(fakeCluster), nil)
+	port := strings.Join(strings.Split(url, "/")[:3], "/")
+	for _, base := range []string{port, port + another[strings.LastIndex(another, "/"):]} {
+		for path, method := range map[string]string{"/": http.MethodGet, "/state": http.MethodGet, "/sites/a/stop": http.MethodPost} {
+			if status, _ := send(t, method, base+path, nil); status != http.StatusForbidden {
+				t.Errorf("%s %s got %d", method, base+path, status)
+			}
+		}
+	}
+	for _, path := range []string{"", "/", "/state", "/page/console.js"} {
+		if status, _ := send(t, http.MethodGet, url+path, nil); status != http.StatusOK {
+			t.Errorf("with the secret, %q got %d", path, status)
+		}
 	}
 }
