@@ -65,7 +65,8 @@ func (c *conn) abort() {
 // A socket buffers the bytes beneath TLS.
 type socket struct {
 	net.Conn
-	raw io.ReadWriter
+	raw     io.ReadWriter
+	expires time.Time // of the peer's certificate, once that is known. Nothing is read after it.
 
 	readBuffer []byte
 	unread     []byte
@@ -75,6 +76,8 @@ type socket struct {
 	held *[]byte    // writes that wait for release
 }
 
+var errExpired = errors.New("its certificate has expired")
+
 func (s *socket) Read(b []byte) (int, error) {
 	if len(s.unread) == 0 {
 		if size := len(s.readBuffer); size == 0 || s.filled && size < maxReadBytes {
@@ -83,6 +86,9 @@ func (s *socket) Read(b []byte) (int, error) {
 		n, err := s.raw.Read(s.readBuffer)
 		if n == 0 {
 			return 0, err
+		}
+		if !s.expires.IsZero() && time.Now().After(s.expires) {
+			return 0, errExpired
 		}
 		s.unread, s.filled = s.readBuffer[:n], n == len(s.readBuffer)
 	}

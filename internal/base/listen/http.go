@@ -30,6 +30,9 @@ func ServeHTTP(ctx context.Context, server *http.Server, l net.Listener, limits 
 		if secure, ok := conn.(*tls.Conn); ok {
 			conn = secure.NetConn()
 		}
+		ctx, cancel := context.WithCancel(ctx)
+		context.AfterFunc(conn.(*Conn).welcome, cancel)
+		conn.(*Conn).AfterClose(cancel)
 		return context.WithValue(ctx, connKey{}, conn)
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

@@ -155,7 +155,10 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	defer response.Body.Close()
 	// This is checked for each answer, so a revocation also holds for a connection that is open.
 	id, err := pki.Peer(response.TLS)
-	if err != nil || id.Generation != at.Generation || !c.cluster.Map().Admits(id.Role, id.Name, id.Serial) {
+	if err != nil {
+		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
+	}
+	if id.Generation != at.Generation || !c.cluster.Map().Admits(id.Role, id.Name, id.Serial) {
 		return nil, nil, fmt.Errorf("%s answered with a credential that has been replaced or revoked", r.node)
 	}
 	if r.api && response.TLS.PeerCertificates[0].VerifyHostname(at.Host) != nil { // providers know it by its host alone
