@@ -54,6 +54,9 @@ A node whose directory is beside the cluster file gets the key in place. One tha
 		if m.Topology.Level < release.Stamps {
 			return errors.New("nothing was changed: first finish the upgrade with `kestrel upgrade finalise`")
 		}
+		if m.AwaitsCoinKeyHolder() {
+			return errors.New("nothing was changed: a validator or a checker is being added or moved. Wait for that job, or call it off")
+		}
 		d := cluster.Delivery{Cluster: o.cluster}
 		if d.Trust, err = o.cluster.Trust(); err != nil {
 			return err

@@ -15,6 +15,11 @@ func (m *Map) CoinKeyHolders() []protocol.Node {
 	return slices.DeleteFunc(m.AllNodes(), func(n protocol.Node) bool { return !n.Role.HasCoinKey() || !m.Knows(n, m.Nodes[n].Generation) })
 }
 
+// AwaitsCoinKeyHolder reports whether a job is adding or moving a validator or a checker, which may not have been installed yet.
+func (m *Map) AwaitsCoinKeyHolder() bool {
+	return slices.ContainsFunc(sorted(m.Arriving()), func(n protocol.Node) bool { return n.Role.HasCoinKey() })
+}
+
 // LacksCoinKey reports whether a running validator or checker lacks a version that is in use.
 func (m *Map) LacksCoinKey(r health.Report) bool {
 	return (r.Validator != nil || r.Checker != nil) && !r.CoinKeys.Covers(m.Topology.CoinKeys)
@@ -26,7 +31,7 @@ func (m *Map) useCoinKey(version int, reports []health.Report) error {
 	if version != len(inUse)+1 {
 		return fmt.Errorf("version %d of the coin key is in use, so the next is %d", len(inUse), len(inUse)+1)
 	}
-	if slices.ContainsFunc(sorted(m.Arriving()), func(n protocol.Node) bool { return n.Role.HasCoinKey() }) {
+	if m.AwaitsCoinKeyHolder() {
 		return errors.New("a validator or a checker is being moved: wait for that job, or call it off")
 	}
 	held := map[protocol.Node]protocol.CoinKeys{}
