@@ -57,6 +57,10 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 				return err
 			}
 			o.nodes.Retired = &trust
+			saved, _ := o.nodes.RecentCopies(cmd.Context(), named...)
+			if err := checkDoubted(saved, clustermap.Furthest(saved.Maps)); err != nil {
+				return err
+			}
 			latest, sites = latestSeen(cmd.Context(), o, named)
 		}
 		if o.nodes.Retired != nil && sites < protocol.Majority {
@@ -101,6 +105,9 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 					newest.Version, m.Version, err, newest.Version, copies.Holders[newest], m.Version, copies.Holders[m])
 			}
 		}
+		if err := checkDoubted(copies, first); err != nil && o.nodes.Retired != nil {
+			return err
+		}
 		for _, m := range copies.Doubted {
 			if err := (clustermap.Succession{Old: m, New: first}).Check(); err != nil {
 				cmd.PrintErrf("Left out version %d, which is only on %v, and is signed by replicas that are no longer in service: %v.\n"+
@@ -120,6 +127,9 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 			start[node] = first.Nodes[node]
 			bundle, err := keys.WriteFounder(c, node, cmp.Or(*dir, c.BundleDir(start[node].Host)))
 			if err == nil {
+				err = bundle.DropUnfinished(node)
+			}
+			if err == nil {
 				err = anchors.bundle(cmd, o, bundle, node)
 			}
 			if err == nil {
@@ -133,6 +143,18 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 			"The map is founded again from version %d, as version %d. Move each bundle to its host, keep no copy, and start:%s",
 			newest.Version, first.Version, listEndpoints(start))
 	})
+}
+
+// checkDoubted fails if a version lacks something of a copy that only a retired authority vouches for.
+// Such a copy cannot be joined later, since its holders cannot read it, and would overwrite it with the new map.
+func checkDoubted(copies admin.Copies, kept *clustermap.Map) error {
+	for _, m := range copies.Doubted {
+		if err := (clustermap.Succession{Old: m, New: kept}).Check(); err != nil {
+			return fmt.Errorf("nothing was changed: version %d is only on %v, and a thief of the retired authority could have signed it. But %w.\n"+
+				"Read map.json there. If it is true, run the command again with --join %[1]d. If not, move that file away first", m.Version, copies.Holders[m], err)
+		}
+	}
+	return nil
 }
 
 // latestSeen adopts the map that has gone furthest. It returns the highest version that it believes, and how many sites answered.

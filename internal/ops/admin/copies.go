@@ -15,6 +15,7 @@ import (
 // Three replicas that have been moved or replaced can still sign a copy, and a reader that has only the cluster file cannot tell.
 // So a copy is believed only if nodes at two sites bear it out, or if each that is borne out so knows its signers.
 // The map's own replicas bear nothing out, since those are whose credentials the thief has.
+// The thief of a retired authority can sign as any replica, so under one no signer is known.
 
 // Copies are the different versions of the map that nodes hold, which need not follow from each other.
 type Copies struct {
@@ -66,7 +67,7 @@ func (c *Client) sift(seen Copies, own *clustermap.Map, named []uint64) Copies {
 			return c.notary().SignedAt(m, judge, m.Signatures...).Len() < protocol.Majority
 		}
 		// The reader's own copy can say nothing of the signers of an earlier epoch.
-		strange := slices.ContainsFunc(borneOut, strangeTo) || m.Epoch() >= own.Epoch() && strangeTo(own)
+		strange := c.Retired != nil || slices.ContainsFunc(borneOut, strangeTo) || m.Epoch() >= own.Epoch() && strangeTo(own)
 		if !strange || m == own || slices.Contains(borneOut, m) || slices.Contains(named, m.Version) {
 			sifted.Maps = append(sifted.Maps, m)
 		} else {
