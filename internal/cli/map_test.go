@@ -241,7 +241,7 @@ func TestASiteLearnsTheMapThoughItsOwnReplicaGetsNoEntries(t *testing.T) {
 	c.check(c.AwaitMap(c.ctx))
 	victim := wan.Nodes(nodeNamed("map-0-e"))
 	defer c.WAN.LoseLargePackets(wan.Elsewhere(4), victim, fault.LargePacketBytes)()
-	t.Log(c.run("credential revoke bank"))
+	c.revokeInTheMapAlone("bank")
 	for _, after := range []time.Duration{5 * time.Second, 55 * time.Second} {
 		time.Sleep(after)
 		if sites := c.admitting("bank"); sites != "" {
@@ -323,6 +323,14 @@ func TestAReplicaRestartsAfterItsMoveWithinItsHostWasCalledOff(t *testing.T) {
 	}
 }
 
+// revokeInTheMapAlone leaves the nodes to learn of a revocation by themselves. The operator's command would hand it to them.
+func (c changing) revokeInTheMapAlone(provider string) {
+	ctx, cancel := withChangeTimeout(c.ctx)
+	defer cancel()
+	_, err := c.Admin.Change(ctx, clustermap.Command{Verb: clustermap.Revoke, Provider: provider})
+	c.check(err)
+}
+
 // flipBit stops a node, flips one bit of the digit that follows some text in its copy of the map, and starts it again.
 func (c changing) flipBit(node protocol.Node, after string, bit byte) {
 	c.Stop(node)
@@ -361,7 +369,7 @@ func TestAValidatorWithADamagedMapLearnsOfARevocation(t *testing.T) {
 	c.run("credential issue provider bank")
 	c.check(c.AwaitMap(c.ctx))
 	c.flipBit(nodeNamed("validator-0-e"), `"version":`, 4)
-	c.run("credential revoke bank")
+	c.revokeInTheMapAlone("bank")
 	time.Sleep(10 * time.Second)
 	if sites := c.admitting("bank"); sites != "" {
 		t.Errorf("the revoked provider is let in at %q; the status is:\n%s", sites, c.statusText())

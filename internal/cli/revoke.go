@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -65,6 +66,29 @@ it a new credential. The map refuses to revoke a node unless three other sites c
 		}
 		return c, revoked(holder, m) + stillAdmitted(holder, m), err
 	})
+}
+
+// confirmRevocation fails unless what the map has just revoked is also saved outside it.
+func (o operator) confirmRevocation(ctx context.Context) (admin.Reach, error) {
+	ctx, cancel := withChangeTimeout(ctx)
+	defer cancel()
+	reach := o.nodes.AwaitRevocations(ctx)
+	if !reach.Lasts() {
+		return reach, fmt.Errorf("the revocation is not confirmed. The map has it, but other nodes have saved it at only %s, so it could be lost with the map: "+
+			"bring back three sites, and revoke it again by its --serial", plural(reach.Saved.Len(), "site"))
+	}
+	return reach, nil
+}
+
+// describeReach names the nodes at which a revocation is not known to hold.
+func describeReach(reach admin.Reach) (text string) {
+	if len(reach.Lacking) > 0 {
+		text += fmt.Sprintf("\nThese nodes have not saved that, and may still admit the credential: %v. Stop them, or mend what `kestrel status` names.", reach.Lacking)
+	}
+	if len(reach.Unreached) > 0 {
+		text += fmt.Sprintf("\nThese nodes did not answer: %v. Any that is running admits the credential until it hears from the others.", reach.Unreached)
+	}
+	return text
 }
 
 // checkSpare refuses to revoke a node that the map would give up, if pings show that payments need it. The map's leader cannot ask for those.

@@ -86,6 +86,11 @@ func wasRemoved(node protocol.Node, m *Map) bool {
 	return !has && node.Group < map[protocol.Role]uint16{protocol.Shard: m.NextShard, protocol.Validator: m.NextValidator, protocol.Checker: m.NextChecker}[node.Role]
 }
 
+// RevokesAllOf reports whether m has each of another version's revocations.
+func (m *Map) RevokesAllOf(other *Map) bool {
+	return len(Succession{Old: other, New: m}.lostRevocations()) == 0
+}
+
 func (s Succession) lostRevocations() []string {
 	has := map[string]bool{}
 	for _, serial := range s.New.Revoked {

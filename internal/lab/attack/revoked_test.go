@@ -16,6 +16,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -58,7 +59,7 @@ func TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator(t *testing.T)
 		t.Fatal("it leads, so this shows nothing")
 	}
 
-	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	r.revokeInTheMapAlone(t, validatorB.At(4))
 	time.Sleep(3 * time.Second)
 	f := r.stealValidator()
 	swap := f.swap([]protocol.Hash{must(f.hasher.Hash(&coin))}, coin.Value)
@@ -77,7 +78,7 @@ func TestALeaderWithAnOldMapTakesNothingFromARevokedValidator(t *testing.T) {
 	coin, stale := r.mint(money.GenerateKey().Owner(), 1, 1000)[0], r.Config.Ranking(coordinatorB)[0]
 	leader := coordinatorB.At(stale)
 	r.blockMapAt(leader)
-	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	r.revokeInTheMapAlone(t, validatorB.At(4))
 	time.Sleep(3 * time.Second)
 	f := r.stealValidator()
 	for range 1200 { // it is ranked first, so it soon has the lead again
@@ -99,7 +100,7 @@ func TestNodesThatReachNoAdminPortLearnTheMap(t *testing.T) {
 	for _, node := range stale {
 		r.blockMapAt(node)
 	}
-	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	r.revokeInTheMapAlone(t, validatorB.At(4))
 	time.Sleep(3 * time.Second)
 	versions := map[uint64][]protocol.Node{}
 	for _, report := range r.Reports(t.Context()) {
@@ -127,6 +128,13 @@ func TestTwoRevokedValidatorsStartNoClientWhileTwoSitesAreLost(t *testing.T) {
 	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
 		t.Errorf("Dial returned %v", err)
 	}
+}
+
+// revokeInTheMapAlone leaves the nodes to learn of a revocation by themselves. The operator's command would hand it to them.
+func (r *rig) revokeInTheMapAlone(t *testing.T, node protocol.Node) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	must(r.Admin.Change(ctx, clustermap.Command{Verb: clustermap.Revoke, Serial: node.Serial(0)}))
 }
 
 // blockMapAt restarts a node with wrong numbers for the others' admin ports, and the map's peer ports, as if those were blocked.
