@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/timing"
@@ -25,7 +26,7 @@ const (
 	maxMaintained = 1024
 
 	maintainInterval = 200 * time.Millisecond
-	// maintainTimeout keeps a wallet whose payment is stuck from holding up the rest for long.
+	// maintainTimeout keeps a wallet whose payment is stuck from holding its place for long.
 	maintainTimeout = timing.Recover
 	// verifyInterval is the longest that damage to a part of a file which is not in use goes unnoticed.
 	verifyInterval = time.Hour
@@ -92,31 +93,45 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 			report(err)
 		}
 	}
-	scanned := make(chan struct{}, 1) // ends the first wait, which only a large store sits out
+	more := make(chan struct{}, 1)
+	wake := func() {
+		select {
+		case more <- struct{}{}:
+		default:
+		}
+	}
 	background.Go(func() {
 		complain(s.touchOwners(ctx))
-		scanned <- struct{}{}
+		wake()
 		s.verifyOften(ctx, complain)
 	})
-	for owners := []string(nil); ctx.Err() == nil; {
-		var busy atomic.Bool
-		complain(forEach(maxMaintained, owners, func(name string) error {
-			merged, err := s.maintain(ctx, c, name)
-			if err != nil {
-				s.activity.touch(name)
-				return fmt.Errorf("owner %q: %w", name, err)
-			}
-			busy.CompareAndSwap(false, merged)
-			return nil
-		}))
-		if !busy.Load() {
-			select {
-			case <-time.After(maintainInterval):
-			case <-scanned:
-			case <-ctx.Done():
-			}
+	var working sync.Map // the owners' names
+	var workers errgroup.Group
+	workers.SetLimit(maxMaintained)
+	defer workers.Wait()
+	for {
+		select {
+		case <-time.After(maintainInterval):
+		case <-more:
+		case <-ctx.Done():
+			return
 		}
-		owners = s.activity.takeTouched()
+		for _, name := range s.activity.takeTouched() {
+			if _, busy := working.LoadOrStore(name, true); busy {
+				s.activity.touch(name)
+				continue
+			}
+			workers.Go(func() error {
+				merged, err := s.maintain(ctx, c, name)
+				if working.Delete(name); err != nil {
+					s.activity.touch(name)
+					complain(fmt.Errorf("owner %q: %w", name, err))
+				} else if merged {
+					wake()
+				}
+				return nil
+			})
+		}
 	}
 }
 
