@@ -118,6 +118,12 @@ func (a account) earlierSpend(p money.Payment) (_ saved, repeated bool, _ error)
 	return earlier, true, nil
 }
 
+// isCapturing reports whether the account has a capture or a release of a reservation that is confirmed, or may yet be.
+func (a account) isCapturing(t Token) bool {
+	_, releasing, capturing := a.earlierSpend(t.capture(a.network, 0, t.merchant.MaxExpiry))
+	return releasing || capturing != nil
+}
+
 // noteSpend returns the record of a payment that spends a reservation, for the caller to save, and writes the row that names it.
 func (a account) noteSpend(p money.Payment, rejected saved) saved {
 	s := newSaved(p)

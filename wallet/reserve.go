@@ -108,7 +108,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 			return nil
 		case needed.Before(now.Add(-clusterClockError)):
 			return invalid(fmt.Errorf("the time by which you will have captured has passed, for it is now %s: check this host's clock, or give a length of time", now.Add(-info.ClockLead).UTC().Format(time.RFC3339)))
-		case len(unspent) == 0:
+		case len(unspent) == 0, a.isCapturing(t):
 			return errNotReserved
 		}
 		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
