@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -145,20 +145,15 @@ func writeClaims(path string, config client.Config, since time.Time, whole bool,
 	if _, err := os.Lstat(path); err == nil { // it may be a wallet
 		return 0, fmt.Errorf("%s exists: choose another name", path)
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".claims-*")
-	if err != nil {
-		return 0, err
-	}
-	defer os.Remove(draft.Name())
-	if whole {
-		count, err = client.WriteClaimsSince(draft, config, since, list)
-	} else {
-		count, err = client.WriteClaims(draft, config, list)
-	}
-	if err := cmp.Or(err, draft.Sync(), draft.Close()); err != nil {
-		return 0, err
-	}
-	return count, os.Rename(draft.Name(), path)
+	err := replaceFile(path, func(file io.Writer) (err error) {
+		if whole {
+			count, err = client.WriteClaimsSince(file, config, since, list)
+		} else {
+			count, err = client.WriteClaims(file, config, list)
+		}
+		return err
+	})
+	return count, err
 }
 
 func recheckCommand() *cobra.Command {

@@ -205,7 +205,7 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 	return out.print(summary, "%s\n%d are paid, %d of them by an earlier run. The receipts are in %s.", text, paid, earlier, path)
 }
 
-// replaceFile writes a private file, and leaves either the old one or the new.
+// replaceFile writes a private file, and leaves either the old one or the new. Once it has returned, the new one survives a power cut.
 func replaceFile(path string, write func(io.Writer) error) error {
 	dir, name := filepath.Split(path)
 	temp, err := os.CreateTemp(dir+".", name+".*.tmp")
@@ -216,5 +216,12 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temp.Name(), path)
+	if err := os.Rename(temp.Name(), path); err != nil {
+		return err
+	}
+	parent, err := os.Open(dir + ".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
