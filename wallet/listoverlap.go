@@ -13,10 +13,11 @@ import (
 // a list is new, but only once the earlier one is finished: until then the second may well be a second try at the first. So
 //
 //   - a new list is refused if an unfinished one has paid any of its lines;
-//   - an unfinished list pays no more once a later one has paid any of the lines that it has left;
+//   - an unfinished list pays no more once another, which was under way at the same time, has paid any of the lines that it has left;
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
-// A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists with all the same lines.
+// A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists that have
+// over half of the shorter one's lines in common.
 
 // lists is the row of listsTable.
 type lists struct {
@@ -41,11 +42,19 @@ func (a account) setListOpen(key string, open bool) {
 	}
 }
 
-// addList returns the number of a new list.
-func (a account) addList(key string) uint64 {
-	l := lists{a.lists().Begun + 1, append(a.unfinishedLists(), key)}
-	save(a.tx, a.key(listsTable), l)
-	return l.Begun
+// addList returns the number of a new list, and the others that are unfinished.
+func (a account) addList(key string) (number uint64, beside []string) {
+	number, beside = a.lists().Begun+1, a.unfinishedLists()
+	save(a.tx, a.key(listsTable), lists{number, append(beside, key)})
+	return number, beside
+}
+
+// listsAfter returns the key of every list that has a payment, and was begun after another.
+func (a account) listsAfter(own keyUse) []string {
+	return slices.DeleteFunc(a.listKeys(), func(key string) bool {
+		use, _ := a.keyRow(key)
+		return cmp.Or(cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)) <= 0
+	})
 }
 
 // listKeys returns the key of every list that has a payment.
@@ -117,8 +126,28 @@ func (r *listRun) suspects(a account, keys []string) []string {
 	}
 	return slices.DeleteFunc(keys, func(key string) bool {
 		use, _ := a.keyRow(key)
-		return use.Terms != r.key.Terms
+		return use.Terms != r.key.Terms && !r.resembles(a.paymentsOfList(key))
 	})
+}
+
+// resembles reports whether most of this list's lines are in another's payments, or most of theirs in this list. The store has no other lines of that list.
+func (r *listRun) resembles(payments []saved) bool {
+	unmatched, theirs, shared := map[Payee]int{}, 0, 0
+	for _, s := range payments {
+		for _, payee := range payeesOf(s) {
+			unmatched[payee]++
+			theirs++
+		}
+	}
+	for _, b := range r.batches {
+		for _, payee := range b.payees {
+			if unmatched[payee] > 0 {
+				unmatched[payee]--
+				shared++
+			}
+		}
+	}
+	return 2*shared > min(theirs, len(r.results))
 }
 
 var errUnfinishedList = errors.New("the unfinished list")
@@ -138,8 +167,12 @@ func (r *listRun) checkListIsNew(a account) error {
 }
 
 // checkKeyNotForgotten is for the repeat of a list with no key, whose old receipts must not pass for those of a second run.
-func (a account) checkKeyNotForgotten(key callerKey) error {
-	for _, other := range a.unfinishedLists() {
+func (a account) checkKeyNotForgotten(key callerKey, own keyUse) error {
+	others := a.unfinishedLists()
+	if slices.ContainsFunc(a.paymentsOfList(key.Name), saved.confirmed) {
+		others = append(others, a.listsAfter(own)...)
+	}
+	for _, other := range others {
 		if use, _ := a.keyRow(other); other != key.Name && use.Terms == key.Terms {
 			return errBegunUnder(other)
 		}
@@ -153,19 +186,21 @@ func errBegunUnder(key string) error {
 
 // checkNotTakenOver is for the batches that a list has left unpaid.
 func (r *listRun) checkNotTakenOver(a account, own keyUse, unpaid []*batch) error {
-	later := slices.DeleteFunc(a.listKeys(), func(key string) bool {
-		use, _ := a.keyRow(key)
-		return cmp.Or(cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)) <= 0
-	})
+	others := append(a.listsAfter(own), own.Beside...)
 	// One that a restore has ended is never finished otherwise.
 	if !slices.ContainsFunc(a.paymentsOfList(r.key.Name), saved.lost) {
-		later = r.suspects(a, later)
+		others = r.suspects(a, others)
 	}
-	if other, shared := a.firstToShare(later, unpaid); other != "" {
-		r.recordOthers(a, later, unpaid)
-		return fmt.Errorf("%w: the later list %q has paid %d of the lines that this one had left, so this one pays no more: pay whatever is still owed as a new list, under a new key", ErrConflict, other, shared)
+	other, shared := a.firstToShare(others, unpaid)
+	if other == "" {
+		return nil
 	}
-	return nil
+	r.recordOthers(a, others, unpaid)
+	which := "later"
+	if slices.Contains(own.Beside, other) {
+		which = "earlier"
+	}
+	return fmt.Errorf("%w: the %s list %q has paid %d of the lines that this one had left, so this one pays no more: pay whatever is still owed as a new list, under a new key", ErrConflict, which, other, shared)
 }
 
 // recordOthers gives the unpaid lines the results that some other lists have for them. Each payment of a line counts once.

@@ -150,6 +150,8 @@ type keyUse struct {
 	// Began is when a list was begun, in Unix seconds. Number counts the account's lists from 1, and is 0 in a row of an earlier release.
 	Began  int64  `json:"began,omitempty"`
 	Number uint64 `json:"number,omitempty"`
+	// Beside has the keys of the lists that were unfinished when it was begun.
+	Beside []string `json:"beside,omitempty"`
 	// GivenUp says that the list is to pay no more.
 	GivenUp bool `json:"given_up,omitempty"`
 	// AliasOf is the key of the list that has this one as its alias.

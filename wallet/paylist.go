@@ -43,7 +43,7 @@ type PayeeResult struct {
 	Receipt Receipt // if that is confirmed
 	// Repeated says that an earlier call made the payment.
 	Repeated bool
-	// OtherList is the key of a later list, if the payment is that list's.
+	// OtherList is the key of another list, if the payment is that list's.
 	OtherList string
 	// Unsigned is the line's payment, if that waits for the owner's device. Through a [Remote], only the error names it.
 	Unsigned *Payment
@@ -136,6 +136,8 @@ type batch struct {
 	places []int
 	payees []Payee
 	began  int64 // when the key was bound, by the cluster's clock
+	// unfinished is its payment, if that had no outcome as the call began. The call has then not checked that it may pay afresh.
+	unfinished *money.Ref
 }
 
 func batchesOf(list string, payees []Payee, order []int) (batches []*batch) {
@@ -211,9 +213,9 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 //
 // It returns a result for each payee, and no error only if all are confirmed. After any error it is safe to call again, and then
 // pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid],
-// until a restore of the cluster has lost some of its lines, or a later list has paid some that it had left. Then it pays no more.
+// until a restore of the cluster has lost some of its lines, or another list has paid some that it had left. Then it pays no more.
 //
-// A new list gives [ErrConflict] if the same list is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
+// A new list gives [ErrConflict] if a list with mostly the same lines is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error) {
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
@@ -268,13 +270,22 @@ func (w *Wallet) awaitListTurn(ctx context.Context) (done func(), _ error) {
 	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
 }
 
+func (w *Wallet) payBatch(ctx context.Context, c Cluster, b *batch) (Payment, error) {
+	if b.unfinished == nil {
+		return w.payOnce(ctx, c, b.terms(), math.MaxInt64, b, []PayOption{func(o *payOptions) { o.payees = b.payees }})
+	}
+	p, err := w.resume(ctx, c, *b.unfinished)
+	p.Repeated = true
+	return p, w.doubtRejection(p, err)
+}
+
 func (w *Wallet) payBatches(ctx context.Context, c Cluster, batches []*batch, results []PayeeResult) error {
 	var failed atomic.Bool
 	err := forEach(maxParallel, batches, func(b *batch) error {
 		if failed.Load() {
 			return nil
 		}
-		p, err := w.payOnce(ctx, c, b.terms(), math.MaxInt64, b, []PayOption{func(o *payOptions) { o.payees = b.payees }})
+		p, err := w.payBatch(ctx, c, b)
 		if p.Inputs != nil {
 			b.record(results, p)
 		}
@@ -331,7 +342,7 @@ func (r *listRun) begin(a account, c Cluster) error {
 	var owed uint64
 	for _, b := range r.batches {
 		s, t, found := b.latest(a)
-		if b.began = use.Began; found {
+		if b.began, b.unfinished = use.Began, nil; found {
 			p := s.decode()
 			p.Repeated = true
 			b.record(r.results, p)
@@ -339,7 +350,7 @@ func (r *listRun) begin(a account, c Cluster) error {
 		if !found || !s.mayHavePaid() {
 			unpaid, owed = append(unpaid, b), owed+t.Amount
 		} else if !s.confirmed() {
-			r.open = append(r.open, b)
+			r.open, b.unfinished = append(r.open, b), &s.Ref
 		}
 	}
 	if r.options.giveUp && !use.GivenUp {
@@ -356,7 +367,7 @@ func (r *listRun) begin(a account, c Cluster) error {
 		return b.shortOf(owed)
 	}
 	if r.open = append(r.open, unpaid...); !used {
-		use.Number = a.addList(r.key.Name)
+		use.Number, use.Beside = a.addList(r.key.Name)
 		save(a.tx, a.key(keyTable, []byte(r.key.Name)), use)
 	}
 	for _, name := range []string{normalName(r.options.alias), normalName(r.options.knownAs)} {
@@ -375,7 +386,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case use.AliasOf != "":
 		err = errBegunUnder(use.AliasOf)
 	case used && r.key.namesContents():
-		err = a.checkKeyNotForgotten(r.key)
+		err = a.checkKeyNotForgotten(r.key, use)
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})

@@ -1,0 +1,95 @@
+package wallet_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/wallet"
+)
+
+func linesOf(amounts ...uint64) (list []wallet.Payee) {
+	for _, amount := range amounts {
+		list = append(list, wallet.Payee{To: stranger, Amount: amount})
+	}
+	return list
+}
+
+func TestOfTwoListsThatBeganInAnOutageOnlyOnePaysTheirSharedLines(t *testing.T) {
+	for _, keyOf := range []func([]wallet.Payee) string{wallet.ContentsKey, wallet.ListDigest} {
+		for first, left := range []uint64{88, 81} {
+			l, ctx, lists := newLedger(), t.Context(), [][]wallet.Payee{linesOf(5, 6), linesOf(5, 6, 7)}
+			w := funded(t, l, 100)
+			pay := func(n int) error { return errorOf(w.PayList(ctx, l, lists[n], wallet.WithKey(keyOf(lists[n])))) }
+			l.before = away
+			wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrPending) // which holds the only coin
+			wantErrorIs(t, pay(0), wallet.ErrPending)
+			wantErrorIs(t, pay(1), wallet.ErrPending)
+			l.before = nil
+			check(w.Resume(ctx, l))
+			check(pay(first))
+			wantErrorIs(t, pay(1-first), wallet.ErrConflict)
+			wantSpendable(t, w, left)
+		}
+	}
+}
+
+func TestAProgramsEditedCopyOfAnUnfinishedListIsRefused(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	l.after = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
+	l.after = nil
+	for _, edited := range [][]wallet.Payee{linesOf(1, 2, 3, 5), linesOf(1, 2, 3, 4, 5, 6, 7, 8, 9), linesOf(2)} {
+		wantError(t, errorOf(w.PayList(ctx, l, edited, wallet.WithKey(wallet.ListDigest(edited)))), "unfinished list")
+	}
+	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
+	must(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages))
+	wantSpendable(t, w, 178)
+}
+
+// A watchedLedger calls a function whenever the wallet looks at its terms.
+type watchedLedger struct {
+	*ledger
+	onInfo func()
+}
+
+func (l watchedLedger) Info() client.Info {
+	l.onInfo()
+	return l.ledger.Info()
+}
+
+func TestGivingUpPaysNothingIfTheListsPaymentIsRejectedMeanwhile(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 100)
+	l.before = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(10), wages)), wallet.ErrPending)
+	l.before, l.elapsed = nil, time.Hour
+	before := must(os.ReadFile(w.path))
+	w.PayList(ctx, watchedLedger{l, func() {
+		if before != nil && !bytes.Equal(before, must(os.ReadFile(w.path))) { // the call's first commit is over
+			before = nil
+			check(w.Resume(ctx, l))
+		}
+	}}, linesOf(10), wages, wallet.GiveUp())
+	if wantSpendable(t, w, 100); before != nil {
+		t.Error("nothing came between the call's commits")
+	}
+}
+
+func TestLastMonthsReceiptsDoNotPassForAFinishedLists(t *testing.T) {
+	l, ctx, list := newLedger(), t.Context(), linesOf(10)
+	w, contents := funded(t, l, 100), wallet.ContentsKey(list)
+	must(w.PayList(ctx, l, list, wallet.WithKey(contents)))
+	must(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents)))
+	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey(contents))), "has been begun under the key")
+}
+
+func TestAListsKeyIsNotSaidToHaveNoPayment(t *testing.T) {
+	l := newLedger()
+	w := funded(t, l, 100)
+	must(w.PayList(t.Context(), l, linesOf(10), wallet.WithKey("list")))
+	wantErrorIs(t, errorOf(w.PaymentFor("list")), wallet.ErrConflict)
+}
