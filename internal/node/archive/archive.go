@@ -64,6 +64,8 @@ type Dir struct {
 	found   map[string]int64 // the sizes of the archive's volumes that have no stub
 	trouble error
 	lacking bool // see [Dir.LacksVolumes]
+
+	progressAt time.Time // see stuckAfter
 }
 
 // New returns the directory of a process that runs until ctx ends. With no folder, nothing moves, and any volume that has is away.
@@ -109,18 +111,27 @@ func (d *Dir) Open(name string) (storage.File, error) {
 	if size := d.sizeOfFound(name); size > 0 {
 		return &movedFile{dir: d, name: name, size: size}, nil
 	}
-	stub, err := d.FS.Open(name + storage.ArchivedSuffix)
+	size, err := d.readStub(name)
 	if err != nil {
 		return nil, err
+	}
+	return &movedFile{dir: d, name: name, size: size}, nil
+}
+
+// readStub returns the size of a volume that has moved.
+func (d *Dir) readStub(name string) (int64, error) {
+	stub, err := d.FS.Open(name + storage.ArchivedSuffix)
+	if err != nil {
+		return 0, err
 	}
 	defer stub.Close()
 	const mostDigits = 20
 	text, err := io.ReadAll(io.NewSectionReader(stub, 0, mostDigits))
 	size, notANumber := strconv.ParseInt(string(text), 10, 64)
 	if err := cmp.Or(err, notANumber); err != nil {
-		return nil, fmt.Errorf("the stub of %s is %w: %w", name, storage.ErrDamaged, err)
+		return 0, fmt.Errorf("the stub of %s is %w: %w", name, storage.ErrDamaged, err)
 	}
-	return &movedFile{dir: d, name: name, size: size}, nil
+	return size, nil
 }
 
 func (d *Dir) sizeOfFound(name string) (size int64) {
@@ -128,10 +139,10 @@ func (d *Dir) sizeOfFound(name string) (size int64) {
 	return size
 }
 
-// Adopt implements [storage.Adopter].
+// Adopt implements [storage.Adopter]. A file of the wrong size gets no stub, since it may still be being copied.
 func (d *Dir) Adopt(listed []storage.Blob) error {
 	for _, blob := range listed {
-		if size := d.sizeOfFound(blob.Name()); size > 0 {
+		if size := d.sizeOfFound(blob.Name()); size > 0 && size == blob.Size {
 			if err := d.writeStub(blob.Name(), size); err != nil {
 				return err
 			}

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -27,40 +27,67 @@ const (
 	// moveBytesPerSecond spares the disk that has the log. It is 40 times the rate at which the peak makes volumes.
 	moveBytesPerSecond = 64 << 20
 	pieceBytes         = 1 << 20
+	// stuckAfter is how long a move may make no progress before that is reported. An archive can answer reads while its writes hang.
+	stuckAfter = 6 * timing.Recover
 )
 
 // Reconcile makes the stubs agree with the archive, if that answers. It comes before the directory is used.
 // A replica whose data directory is new thus finds its volumes again, and one whose archive is new knows that it must fetch them.
 func (d *Dir) Reconcile() error {
-	sizes, away := ask(d, d.listArchive)
+	sizes, away := ask(d, func() (map[string]int64, error) { return d.listArchive(isVolume) })
 	if away != nil {
 		return nil
 	}
+	for _, volume := range d.moved() {
+		if size, err := d.readStub(volume); err != nil || size != sizes[volume] {
+			if err := d.FS.Remove(volume + storage.ArchivedSuffix); err != nil {
+				return err
+			}
+		}
+	}
+	unknown, err := d.unknownVolumes()
+	maps.DeleteFunc(sizes, func(volume string, _ int64) bool { return !unknown(volume) })
+	d.locked(func() { d.found = sizes })
+	return cmp.Or(err, d.FS.Sync())
+}
+
+// find looks again for volumes that have no stub, since the archive may be mounted or copied after the start.
+// It must not run beside [Dir.moveAll], or it could find one that is being removed.
+func (d *Dir) find() (changed bool, _ error) {
+	unknown, err := d.unknownVolumes()
+	if err != nil {
+		return false, err
+	}
+	sizes, err := d.listArchive(unknown)
+	if err != nil {
+		return false, err
+	}
+	d.locked(func() { changed, d.found = !maps.Equal(d.found, sizes), sizes })
+	return changed, nil
+}
+
+// unknownVolumes returns a test for the names of volumes of which the data directory has no trace.
+func (d *Dir) unknownVolumes() (func(name string) bool, error) {
 	names, err := d.FS.List()
 	has := func(name string) bool {
 		_, found := slices.BinarySearch(names, name)
 		return found
 	}
-	for _, name := range names {
-		if volume, isStub := strings.CutSuffix(name, storage.ArchivedSuffix); isStub && sizes[volume] == 0 {
-			err = cmp.Or(err, d.FS.Remove(name))
-		}
-	}
-	maps.DeleteFunc(sizes, func(volume string, _ int64) bool {
-		return has(volume) || has(volume+storage.ArchivedSuffix) || has(volume+droppedSuffix)
-	})
-	d.locked(func() { d.found = sizes })
-	return cmp.Or(err, d.FS.Sync())
+	return func(name string) bool {
+		return isVolume(name) && !has(name) && !has(name+storage.ArchivedSuffix) && !has(name+droppedSuffix)
+	}, err
 }
 
-// listArchive returns the size of each volume.
-func (d *Dir) listArchive() (map[string]int64, error) {
+// listArchive returns the size of each file that is wanted.
+func (d *Dir) listArchive(wanted func(name string) bool) (map[string]int64, error) {
 	entries, err := os.ReadDir(d.folder)
 	sizes := map[string]int64{}
 	for _, entry := range entries {
-		if isVolume(entry.Name()) {
+		if wanted(entry.Name()) {
 			info, err := entry.Info()
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) { // whoever is copying has removed it
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			sizes[entry.Name()] = info.Size()
@@ -104,22 +131,31 @@ func (d *Dir) Run(allowed func() bool) {
 		if d.folder == "" && away == nil {
 			return
 		}
-		lacking := away != nil && len(d.moved()) > 0
+		idle, hasStubs := moving.TryLock(), len(d.moved()) > 0
+		if idle {
+			d.noteProgress()
+		}
 		d.locked(func() {
-			trouble := cmp.Or(away, moveErr)
+			trouble, lacking := cmp.Or(away, moveErr), away != nil && (hasStubs || len(d.found) > 0)
+			if away == nil && time.Since(d.progressAt) > stuckAfter {
+				trouble = fmt.Errorf("a move to %s has made no progress for over %v", d.folder, stuckAfter)
+			}
 			if trouble != nil && d.trouble == nil {
 				d.log.Error("the archive fails", "error", trouble)
 			}
 			d.trouble, d.lacking = trouble, lacking
 		})
-		if away == nil && allowed() && moving.TryLock() {
+		if idle {
 			go func() {
 				defer moving.Unlock()
-				var err error
-				if !synced {
+				if away != nil {
+					return
+				}
+				changed, err := d.find()
+				if err == nil && (changed || !synced) {
 					err = storage.SyncTrees(d.folder)
 				}
-				if synced = err == nil; synced {
+				if synced = err == nil; synced && allowed() {
 					err = d.moveAll(limiter)
 				}
 				d.locked(func() { moveErr = err })
@@ -127,6 +163,8 @@ func (d *Dir) Run(allowed func() bool) {
 		}
 	}
 }
+
+func (d *Dir) noteProgress() { d.locked(func() { d.progressAt = time.Now() }) }
 
 // moved lists the volumes that have stubs.
 func (d *Dir) moved() (volumes []string) {
@@ -175,6 +213,7 @@ func (d *Dir) moveAll(limiter *rate.Limiter) error {
 	}
 	for _, name := range work { // first, since that makes room, and a volume that was dropped may have come back
 		if volume, dropped := strings.CutSuffix(name, droppedSuffix); dropped {
+			d.noteProgress()
 			if !slices.Contains(names, volume+storage.ArchivedSuffix) {
 				err = cmp.Or(err, unlessMissing(archive.Remove(volume)), archive.Sync())
 			}
@@ -205,13 +244,14 @@ func (d *Dir) move(archive storage.FS, blob storage.Blob, limiter *rate.Limiter)
 		return unlessMissing(err)
 	}
 	if _, err := storage.StreamBlob(archive, blob.Label, func(out io.Writer) error {
-		return storage.CopyBlob(pacedWriter{d.ctx, limiter, out}, d.FS, blob)
+		return storage.CopyBlob(pacedWriter{d, limiter, out}, d.FS, blob)
 	}); err != nil {
 		return storage.UnlessDamaged(err)
 	}
 	err = archive.Sync()
 	var reading storage.Inspection
 	for ended := false; !ended && err == nil; {
+		d.noteProgress()
 		ended, err = reading.Continue(archive, blob, pieceBytes)
 	}
 	if err != nil {
@@ -229,13 +269,14 @@ func (d *Dir) move(archive storage.FS, blob storage.Blob, limiter *rate.Limiter)
 }
 
 type pacedWriter struct {
-	ctx     context.Context
+	dir     *Dir
 	limiter *rate.Limiter
 	out     io.Writer
 }
 
 func (w pacedWriter) Write(b []byte) (int, error) {
-	if err := w.limiter.WaitN(w.ctx, min(len(b), pieceBytes)); err != nil {
+	w.dir.noteProgress()
+	if err := w.limiter.WaitN(w.dir.ctx, min(len(b), pieceBytes)); err != nil {
 		return 0, err
 	}
 	return w.out.Write(b)
