@@ -7,6 +7,8 @@ import "slices"
 type Restore struct {
 	With                    string
 	Forgets, Ended, Resumed Moment
+	Lost                    LostSpan // as the new cluster publishes it
+	StartsBy                int64    // the latest time, in Unix seconds, at which the documents let the new cluster's clock start
 }
 
 func (r *Record) forgotten(at Moment) bool {
@@ -38,6 +40,11 @@ func (r *Record) metRestore(p Payment, answered Moment) bool {
 	})
 }
 
+// mayHaveLost goes by a payment's expiry, since the new cluster cannot know when a payment was first sent.
+func (x Restore) mayHaveLost(p Payment) bool {
+	return x.Lost.has(p.SignedExpiry) && max(p.Sent, p.Expiry) > x.Forgets-doubtLimit
+}
+
 // restoresKeepTheirWord judges what the other rules cannot: the answers that a restore may take back, and its own reason.
 func (l *ledger) restoresKeepTheirWord(v *verdict) {
 	lost := map[int32]bool{}
@@ -50,11 +57,21 @@ func (l *ledger) restoresKeepTheirWord(v *verdict) {
 		}
 	}
 	for _, a := range l.Answers {
-		if a.Reason == lostInRestore && !l.metRestore(l.Payments[a.Payment], a.At) {
-			v.violate("payment %d was called lost at %v, but met no restore", a.Payment, a.At)
+		p := l.Payments[a.Payment]
+		if a.Reason == lostInRestore && !slices.ContainsFunc(l.Restores, func(x Restore) bool { return x.Ended < a.At && x.mayHaveLost(p) }) {
+			v.violate("payment %d was called lost at %v, but no restore can have lost one that expires at %d", a.Payment, a.At, p.SignedExpiry)
+		}
+		if a.Reason == expired && slices.ContainsFunc(l.Restores, func(x Restore) bool { return x.Ended < a.Asked && x.Lost.has(p.SignedExpiry) }) {
+			v.violate("payment %d was called expired at %v, though a restore may have lost it", a.Payment, a.At)
 		}
 	}
 	for _, x := range l.Restores {
+		if x.Lost.Before > x.StartsBy {
+			v.violate("a restore with %s doubts the expiries until %d, but the old cluster admitted none from %d on", x.With, x.Lost.Before, x.StartsBy)
+		}
+		if x.Forgets < x.Ended {
+			l.judgeLastSeconds(x, v)
+		}
 		var repeated, later int
 		for _, a := range l.Answers {
 			if a.Reason == settled && l.fates[a.Payment].at < x.Ended && a.Asked > x.Ended && a.At < x.Resumed {
@@ -71,4 +88,88 @@ func (l *ledger) restoresKeepTheirWord(v *verdict) {
 	}
 	v.need(len(l.Restores), "restores")
 	v.note("%d confirmations of a backup's last seconds were taken back", len(lost))
+}
+
+// judgeLastSeconds holds the old cluster to the rules of safety until its end. A restore may take an answer back,
+// but the answer must have been right when it was given.
+func (l *ledger) judgeLastSeconds(x Restore, v *verdict) {
+	old := newLedger(l.untilTheEnd(x))
+	var found verdict // not v, whose evidence would then be that of other rules
+	old.spentOnce(&found)
+	old.validated(&found)
+	old.final(&found)
+	for _, a := range old.Audits {
+		a.mustBalance(&found)
+	}
+	old = newLedger(old.lessDoubtfulAbsences())
+	old.rejectedWithCause(&found)
+	old.atomic(&found)
+	for _, example := range found.examples {
+		v.violate("before a restore with %s, %s", x.With, example)
+	}
+}
+
+// untilTheEnd returns all that was said until a cluster ended. A payment that had no answer by then counts as
+// confirmed at that moment if it must have taken effect: the restore kept it, or one of its outputs was found or spent.
+func (l *ledger) untilTheEnd(x Restore) *Record {
+	r := *l.whole
+	r.FinalFrom = 0
+	r.Restores = without(r.Restores, func(other Restore) bool { return other.Ended >= x.Ended })
+	r.Answers = without(r.Answers, func(a Answer) bool { return a.At >= x.Ended })
+	r.Reads = without(r.Reads, func(read Read) bool { return read.At >= x.Ended })
+	r.Audits = without(r.Audits, func(a Audit) bool { return a.At >= x.Ended })
+	heard := newLedger(&r)
+	known := map[int32]bool{}
+	var tookEffect func(n int32)
+	tookEffect = func(n int32) {
+		if n < 0 || known[n] {
+			return
+		}
+		known[n] = true
+		if heard.fates[n].at == never {
+			r.Answers = append(r.Answers, Answer{Payment: n, Reason: settled, Asked: x.Ended, At: x.Ended})
+		}
+		for _, in := range r.Payments[n].Inputs {
+			tookEffect(in.Payment)
+		}
+	}
+	for n := range heard.confirmed {
+		tookEffect(n)
+	}
+	for n, p := range l.confirmed {
+		if p.Sent < x.Ended && x.Lost.has(p.SignedExpiry) { // so the new cluster cannot have settled it
+			tookEffect(n)
+		}
+	}
+	for _, read := range heard.Reads {
+		if read.Unspent {
+			tookEffect(read.Coin.Payment)
+		}
+	}
+	return &r
+}
+
+// lessDoubtfulAbsences returns the record without the look-ups and rejections that an unanswered payment may explain.
+func (l *ledger) lessDoubtfulAbsences() *Record {
+	inDoubtFrom := map[CoinRef]Moment{}
+	for n, p := range l.Payments {
+		if l.fates[n].at != never || p.Class == invalid {
+			continue
+		}
+		for _, in := range p.Inputs {
+			if from, found := inDoubtFrom[in]; !found || p.Sent < from {
+				inDoubtFrom[in] = p.Sent
+			}
+		}
+	}
+	inDoubt := func(at Moment, coins ...CoinRef) bool {
+		return slices.ContainsFunc(coins, func(c CoinRef) bool {
+			from, found := inDoubtFrom[c]
+			return found && from <= at
+		})
+	}
+	r := *l.Record
+	r.Reads = without(r.Reads, func(read Read) bool { return !read.Unspent && inDoubt(read.At, read.Coin) })
+	r.Answers = without(r.Answers, func(a Answer) bool { return a.Reason == inputAbsent && inDoubt(a.At, r.Payments[a.Payment].Inputs...) })
+	return &r
 }

@@ -52,6 +52,8 @@ type SiteKey struct {
 // A LostSpan has the expiries of the payments that a restore may have lost.
 type LostSpan struct{ From, Before int64 }
 
+func (s LostSpan) has(expiry int64) bool { return s.From <= expiry && expiry < s.Before }
+
 func (k Keys) statement(restores int, id [32]byte) []byte {
 	sum := sha256.Sum256(fmt.Appendf(nil, "kestrel proof 1\nnetwork %s\nrestores %d\nconfirmed %x\n", k.Network, restores, id))
 	return sum[:]
@@ -79,7 +81,7 @@ func (k Keys) signer(a Attestation, id [32]byte) string {
 func (k Keys) holds(p Proof) bool {
 	sites, keys := map[int]bool{}, map[string]bool{}
 	for _, a := range p.Attestations {
-		if a.Restores > len(k.Restores) || slices.ContainsFunc(k.Restores[a.Restores:], func(s LostSpan) bool { return s.From <= p.Expiry && p.Expiry < s.Before }) {
+		if a.Restores > len(k.Restores) || slices.ContainsFunc(k.Restores[a.Restores:], func(s LostSpan) bool { return s.has(p.Expiry) }) {
 			continue
 		}
 		if key := k.signer(a, p.ID); key != "" {

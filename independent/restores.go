@@ -76,7 +76,7 @@ func (s restorer) underLoad() error {
 			defer s.cluster.record.harm(string(site))()
 		}
 		s.load.stop()
-		if err = s.restore(order); err == nil {
+		if err = s.restore(order, &entry); err == nil {
 			s.load.running.Wait()
 			s.load.recheck()
 			entry.Resumed = now()
@@ -109,8 +109,21 @@ func (s restorer) strike(order string, stopBackup func()) Restore {
 	return entry
 }
 
-// restore takes the operator's steps, once every node is down. Each command is killed some times first.
-func (s restorer) restore(order string) error {
+// restore founds the new cluster, once every node of the old one is down, and adds to the entry what it may have lost.
+func (s restorer) restore(order string, entry *Restore) (err error) {
+	if err := s.build(order); err != nil {
+		return err
+	}
+	entry.StartsBy = s.load.clusterTime() + 2*s.load.lifetime + int64(timeSlack/second)
+	if err := s.found(); err != nil {
+		return err
+	}
+	entry.Lost, err = s.publishedSpan()
+	return err
+}
+
+// build takes the operator's steps up to the fetch. Each command is killed some times first.
+func (s restorer) build(order string) error {
 	l, store := s.cluster, []string{"--json", "--from", s.archive().store()}
 	sources := slices.Clone(store)
 	if s.retired {
@@ -164,7 +177,20 @@ func (s restorer) restore(order string) error {
 		return err
 	}
 	refused("after the fetch", sources, destroyed, supply)
-	return s.found()
+	return nil
+}
+
+// publishedSpan returns the expiries that the latest restore may have lost, as keys.json gives them.
+func (s restorer) publishedSpan() (LostSpan, error) {
+	var keys Keys
+	text, err := s.operator.operate("keys", "publish")
+	if err := errors.Join(err, json.Unmarshal(text, &keys)); err != nil {
+		return LostSpan{}, err
+	}
+	if len(keys.Restores) == 0 {
+		return LostSpan{}, errors.New("the published keys tell of no restore")
+	}
+	return keys.Restores[len(keys.Restores)-1], nil
 }
 
 func (s restorer) retire(survivors string) error {

@@ -332,7 +332,10 @@ func (t trade) loseASale(disaster restorer) error {
 	t.claim(err == nil, "the status was degraded once the backup was silent: %v", err)
 
 	t.cluster.kill(t.cluster.at(sites))
-	if err := disaster.restore(sites); err != nil {
+	if err := disaster.build(sites); err != nil {
+		return err
+	}
+	if err := disaster.found(); err != nil {
 		return err
 	}
 	for _, w := range []purse{t.payer, t.shop} {

@@ -32,6 +32,7 @@ func catches(t *testing.T, honest func() *Record, lies []lie) {
 // send adds a payment that is answered a second later.
 func send(r *Record, p Payment, at Moment, reason string) int32 {
 	p.Number, p.Due, p.Sent, p.Expiry = int32(len(r.Payments)), at*second, at*second, (at+10)*second
+	p.SignedExpiry = int64(at + 10)
 	r.Payments = append(r.Payments, p)
 	hear(r, p.Number, at, reason)
 	return p.Number
@@ -46,7 +47,7 @@ func TestARestoreExcusesOnlyTheLossOfItsLastSeconds(t *testing.T) {
 	coin := CoinRef{copied, 0}
 	restored := func() *Record {
 		r := honest()
-		r.Plans, r.Restores = []string{"restore-alone"}, []Restore{{"backup-alone", 150 * second, 160 * second, 170 * second}}
+		r.Plans, r.Restores = []string{"restore-alone"}, []Restore{{"backup-alone", 150 * second, 160 * second, 170 * second, LostSpan{145, 180}, 182}}
 		send(r, Payment{Class: untimed}, 180, settled)
 		lost = send(r, Payment{Class: ordinary, Inputs: []CoinRef{coin}, Outputs: 1}, 155, settled)
 		refused = send(r, Payment{Class: respend, Inputs: []CoinRef{coin}, Outputs: 1}, 157, inputAbsent)
