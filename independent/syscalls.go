@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log"
 	"os/exec"
 	"slices"
 	"strings"
@@ -37,11 +39,35 @@ func (s tamperer) tamper(ctx context.Context, m *member, calls, effect string, o
 		return
 	}
 	args := []string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(p.Pid), "--trace=" + calls, "--inject=" + calls + ":" + effect}
-	cmd := exec.CommandContext(ctx, "strace", append(args, options...)...)
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
-	if text, err := cmd.CombinedOutput(); err != nil && ctx.Err() == nil && sleep(ctx, 200*time.Millisecond) && m.running() == p {
-		s.cluster.record.addMishap(fmt.Sprintf("strace failed at %s: %v: %s", m.name, err, text))
+	if err := p.trace(ctx, "strace", append(args, options...)...); err != nil {
+		s.cluster.record.addMishap(fmt.Sprintf("strace failed at %s: %v", m.name, err))
 	}
+}
+
+// traceTries is how often a tracer may fail at one process before the run does.
+const traceTries = 5
+
+// trace runs a tracer until ctx or the process ends. A tracer can fail at a process that is just starting or dying,
+// so it is started again, after a pause that doubles.
+func (p *process) trace(ctx context.Context, tracer string, args ...string) (failures error) {
+	for try := range traceTries {
+		cmd := exec.CommandContext(ctx, tracer, args...)
+		cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
+		text, err := cmd.CombinedOutput()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.ended:
+			return nil
+		case <-time.After(50 * time.Millisecond << try):
+		}
+		log.Printf("  %s failed: %v: %s", tracer, err, text)
+		failures = errors.Join(failures, fmt.Errorf("%w: %s", err, text))
+	}
+	return failures
 }
 
 // payingReplicas leaves out the map, which writes nothing while payments go on.
