@@ -23,11 +23,14 @@ type status struct {
 	MapVersion   int `json:"map_version"`
 	Jobs         []jobStatus
 	Waits        []wait
-	Groups       []struct {
-		Name   string
-		States []string
-	}
-	asked Moment
+	Groups       []GroupStates
+	asked        Moment
+}
+
+// GroupStates is what a status says of one group's nodes, at sites a to e.
+type GroupStates struct {
+	Name   string
+	States []string
 }
 
 type wait struct {
@@ -62,9 +65,11 @@ func (s *status) mentions(word string) bool {
 }
 
 func (s *status) ready(members []*member) bool {
-	return !slices.ContainsFunc(members, func(m *member) bool {
-		return !slices.Contains([]string{"leading", "following", "serving"}, s.state(m.node))
-	})
+	return !slices.ContainsFunc(members, func(m *member) bool { return !isReady(s.state(m.node)) })
+}
+
+func isReady(state string) bool {
+	return state == "leading" || state == "following" || state == "serving"
 }
 
 // watchHealth records the status of somebody else's cluster twice a second. The function that it returns
