@@ -21,7 +21,9 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Operators' tools
 
-- A retired node exits with 1, so its unit may restart it for ever.
+- A retired node exits with 1, so its unit restarts it each second until its new bundle is there.
+- A restore brought an unstarted `add-coordinator` to life, once. Repeating the job then adds another.
+- `fetch --archive` makes folders that `unpack` may not give to the node's user. A host that is fetched late, after a rotation, is told to build again, which is refused.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.
 - After `authority replace` with no majority of the map, `refound-map` reads copies that the retired authority signed. Nobody has tried what its thief could do with that.

@@ -5,9 +5,27 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `fce72bde`
+
+**This is the latest check.** It came before the fixes from number 1000 on, and has the ids of the next. Three outside tests, of the core, the clients and the operator's tools, made 13 finds.
+
+The first recorded 5,288 confirmed payments, 151,348 look-ups and 100 audits in three runs with spread leaders, under pauses, reboots, moves and a retention. Its data was in memory.
+The second kept its own books of 1,670 keyed calls, 232 lists and 198 orders, through 25 power cuts, 19 full disks and 16 outages. The third made upgrades, rollbacks and restores, most of them once.
+**No run lost a confirmed payment, spent a coin twice or changed a final answer of the cluster.** The machine was busy, so waits were hardly judged.
+
+| verdict | ids |
+|---|---|
+| broken: after a pause, a capture was confirmed 24 s past its deadline | RT1, and S8 by true time |
+| broken: two lists paid the same lines, a list that was given up was paid, and a settled order's repeat was refused | SV1 to SV4, RT2, WL1, I2 |
+| broken: commands failed or misreported, and late archives were not taken up | BK1, BK3, CT2, C5, W4, RS7, RS9, and S9 after such a restore |
+| kept, in the record | B1 to B7, B9, S2, S3, S5 to S7, S9, S12, W2, W3, W7, F1, F3, C1, C2, C7, PR1, PR2, PR7 |
+| kept, as far as tried | PR4, PR5, WL2, WL4, WL6, WL7, WL14, SV6, RT3, RT6, RT8, RS1, RS3, RS5, RS8, BK2, BK4, CT1, CT3 to CT5 |
+| kept in the part tried | S1, S4, A3, A4, PR10, PR12, WL3, WL8, SV5, SV7, SV9, SV10, RT4, I5, I6, I8, N3, U2, U7 |
+| not tried | all others |
+
 ## The check of `1bac1a95`
 
-**This is the latest check.** It is of the release, and came before the fixes from number 800 on. Its ids are those of the 162 promises that were listed at that commit, and K and X name that list's bugs. The older checks below use other ids.
+It is of the release, and came before the fixes from number 800 on. Its ids are those of the 162 promises that were listed at that commit, and K and X name that list's bugs. The older checks below use other ids.
 
 One outside test recorded 83,904 confirmed payments in 24 runs, under kills, pauses, cuts, changes and spread leaders, and judged the record with a checker of its own, which caught a planted double spend.
 **No run lost a confirmed payment, spent a coin twice or changed a final answer.** It had 25 to 50 real processes on four cores, mostly at 5 to 45 payments a second, with their data in memory.
