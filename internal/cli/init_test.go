@@ -63,7 +63,7 @@ func TestInitWritesEachHostABundleWithOnlyItsOwnNodes(t *testing.T) {
 		"c/*":                       "bundles ca.pem cluster.toml credentials offline",
 		"c/bundles/a2/*":            "ca.pem cluster.toml nodes systemd",
 		"c/bundles/a2/nodes/*":      "checker-0-a checker-1-a coordinator-0-a map-0-a shard-0-a",
-		"c/bundles/a1/nodes/*/*":    "coin.key credential.pem map.json",
+		"c/bundles/a1/nodes/*/*":    "coin.key credential.pem map.json written.txt",
 		"c/bundles/a1/systemd/a1/*": "kestrel-validator-0-a.service",
 	} {
 		names, _ := filepath.Glob(pattern)
