@@ -28,4 +28,4 @@ Bundles that are used twice within their first day, which `TestFreshBundlesThatA
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A tester found that `refound-map` dated its bundles too, so in a rolling upgrade the older hosts refused them. Those have no date now: `TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain`.

@@ -24,4 +24,4 @@ A kill before the mark fits leaves a damaged old base, of which `verify` complai
 
 ## Attack
 
-Nobody has attacked the fix yet.
+Where removing frees no room, as under a snapshot, all needless objects go and the mark still does not fit. The old bases then look damaged until the next pruning. The error now says so.

@@ -12,7 +12,7 @@ It was treated as a renewal.
 
 ## Fix
 
-`unpack` knows a first bundle by its date or its founding file. It then leaves the host's public files, and refuses if a node has had another credential since.
+`unpack` knows a first bundle by its date or its founding file. It refuses one that would replace a credential or a public file of an installed host.
 
 ## Tests
 
@@ -20,7 +20,7 @@ It was treated as a renewal.
 
 ## Cost
 
-None.
+An operator who copies first bundles, and does not move them, must remove them before the next command writes there.
 
 ## What is left
 
@@ -28,4 +28,4 @@ A kept bundle of a job or a renewal still replaces later files. A host with no n
 
 ## Attack
 
-Nobody has attacked the fix yet.
+The first fix passed over the public files in silence. A tester left the first bundle at the desk, where `authority begin` wrote into it, and `unpack` then reported a new `ca.pem` that it had not installed. Hence the refusal.

@@ -142,7 +142,9 @@ func (r Reader) remove(ctx context.Context, credential *pki.Credential, first ui
 			}
 		}
 	}
-	if err != nil && !errors.Is(err, errTaken) { // by an earlier pruning's
+	if store.IsFull(err) {
+		return fmt.Errorf("%w. Removing the old bases made no room, as under a snapshot, and they now look damaged: make room, and prune again with the same --keep", err)
+	} else if err != nil && !errors.Is(err, errTaken) { // by an earlier pruning's
 		return err
 	}
 	for _, err := range inOrder(len(names), recordsAhead, func(i int) (any, error) { return nil, r.Store.Delete(ctx, names[i]) }) {

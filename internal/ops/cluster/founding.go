@@ -15,7 +15,11 @@ const FreshFor = 24 * time.Hour
 // writtenName is a file in a founder's directory, with the time at which its first bundle was written.
 const writtenName = "written.txt"
 
+// dateBundle leaves out a map that is founded again. That asks no peer, and its hosts may run a release that refuses the file.
 func (c *Cluster) dateBundle(node protocol.Node) error {
+	if c.generation(node) > c.Map().Topology.LastRestore().Version {
+		return nil
+	}
 	return ReplaceFile(c.nodeFile(node, writtenName), []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o600)
 }
 

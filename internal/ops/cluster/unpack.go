@@ -36,7 +36,6 @@ type Unpacking struct {
 	Skipped   []string // the directories of the awaited nodes that the host lacks
 	NewTrust  bool     // the host has another ca.pem now
 	from, dir string
-	kept      bool // it is a copy of the bundle from which the host was installed
 }
 
 // A BundledNode is one node's directory in a bundle.
@@ -146,9 +145,10 @@ func (u *Unpacking) addNode(name string) error {
 	if err != nil {
 		return err
 	}
-	if !isNew && cameFrom(home, source) {
-		if u.kept = true; !bytes.Equal(held, brought) {
-			return fmt.Errorf("%s is a first bundle, and %s has had another credential since it was installed: remove every copy of the bundle", u.from, name)
+	for _, file := range []string{filepath.Join("nodes", name, credentialName), trustName, FileName, checkersName} {
+		if !isNew && cameFrom(home, source) && u.replaces(file) {
+			return fmt.Errorf("%s is in the first bundle of %s, which is installed, and would replace this host's %s: remove every copy of the bundle. "+
+				"If a later command has written into it, then run that again", filepath.Join(u.from, file), name, file)
 		}
 	}
 	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, HadCredential: bytes.Equal(held, brought), generation: credential.Generation})
@@ -160,6 +160,13 @@ func cameFrom(home, source string) bool {
 	held, _ := os.ReadFile(filepath.Join(home, writtenName))
 	brought, err := os.ReadFile(filepath.Join(source, writtenName))
 	return err == nil && bytes.Equal(held, brought) || exists(filepath.Join(source, "data", FoundingMarker))
+}
+
+// replaces reports whether the bundle and the host have different files of one name.
+func (u *Unpacking) replaces(name string) bool {
+	held, heldErr := os.ReadFile(filepath.Join(u.dir, name))
+	brought, err := os.ReadFile(filepath.Join(u.from, name))
+	return cmp.Or(heldErr, err) == nil && !bytes.Equal(held, brought)
 }
 
 // ownFile returns a file in a node's directory that did not come from its first bundle, or "" if there is none or the bundle only renews it.
@@ -255,9 +262,6 @@ func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 		}
 	}
 	for _, name := range []string{checkersName, FileName, trustName} {
-		if u.kept && exists(filepath.Join(u.dir, name)) { // which may have been changed since
-			continue
-		}
 		if err := u.copy(name, 0o644); err != nil {
 			return err
 		}

@@ -1,0 +1,23 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		c, node := create(t), protocol.Node{Role: protocol.Map}
+		next := must(c.Map().Refound(c.Nodes, time.Now()))
+		if restored {
+			next.Topology.Restores = []protocol.Restore{{Build: "1", Version: next.Version}}
+		}
+		c.newest.Store(next)
+		bundle := must(must(ReadOffline(c.OfflineDir(), c)).WriteFounder(c, node, t.TempDir()))
+		if dated := exists(bundle.nodeFile(node, writtenName)); dated != restored || bundle.BundleIsFresh(node, time.Now()) != restored {
+			t.Errorf("restored is %t, and dated %t", restored, dated)
+		}
+	}
+}
