@@ -8,20 +8,23 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // founders is a new cluster, in which only the admin ports of one shard can be opened.
 type founders struct {
 	*cluster.Cluster
-	t     *testing.T
-	ports [protocol.Sites]net.Listener
+	t      *testing.T
+	ports  [protocol.Sites]net.Listener
+	states [protocol.Sites]atomic.Pointer[health.Replica]
 }
 
 var founder = protocol.Node{Role: protocol.Shard}
@@ -48,6 +51,7 @@ func newFounders(t *testing.T) *founders {
 func (f *founders) open(sites ...protocol.Site) {
 	for _, site := range sites {
 		port := admin.Port{Cluster: f.Cluster, Credential: must(f.NodeCredential(founder.At(site))), Log: slog.New(slog.DiscardHandler)}
+		port.Report = func() health.Report { return health.Report{Replica: f.states[site].Load()} }
 		go port.Serve(f.t.Context(), f.ports[site])
 	}
 }

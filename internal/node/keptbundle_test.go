@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // Four sites are installed again. Only site e remembers the first founding, and it is away at first.
@@ -38,6 +40,18 @@ func TestAnUndatedBundleFoundsANewClusterOfFiveSites(t *testing.T) {
 	f := newFounders(t)
 	must(0, os.Remove(filepath.Join(f.DataDir(founder), "..", "written.txt")))
 	f.open(1, 2, 3, 4)
+	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Minute); !founded || err != nil {
+		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+}
+
+func TestALateSiteJoinsThreeThatVoteThoughTheFourthIsLost(t *testing.T) {
+	f := newFounders(t)
+	must(0, os.Remove(filepath.Join(f.DataDir(founder), "..", "written.txt")))
+	for site := range f.states {
+		f.states[site].Store(&health.Replica{State: health.Following})
+	}
+	f.open(1, 2, 3)
 	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Minute); !founded || err != nil {
 		t.Errorf("founded is %t, and the error %v", founded, err)
 	}

@@ -20,7 +20,7 @@ Each first bundle has the time of its writing. One that is over a day old, or un
 
 ## Cost
 
-A replica whose first start comes over a day after `init` or `restore fetch` waits while any peer is away. An earlier release's `unpack` refuses the new bundles, for their file `written.txt`.
+A replica whose first start comes over a day after `init` or `restore fetch` waits while any peer is away, unless three peers of this release vote. An earlier release's `unpack` refuses the new bundles, for their file `written.txt`.
 
 ## What is left
 
@@ -29,3 +29,5 @@ Bundles that are used twice within their first day, which `TestFreshBundlesThatA
 ## Attack
 
 A tester found that `refound-map` dated its bundles too, so in a rolling upgrade the older hosts refused them. Those have no date now: `TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain`.
+
+The tester also installed a fifth site late, after the fourth was lost. It waited for ever beside three voters. Three that vote now suffice: `TestALateSiteJoinsThreeThatVoteThoughTheFourthIsLost`.

@@ -24,4 +24,4 @@ The map does not date a revocation, so providers that left long ago are listed t
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A tester noted that with no cluster `credential issue` says to destroy the new file. The manual now says to sign the claims first.

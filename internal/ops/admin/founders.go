@@ -24,7 +24,7 @@ import (
 //
 // More may have lost theirs. So a replica that votes leaves a record with all four peers, at every start, and a founder also waits a little
 // for its fourth answer. Two peers that have kept their records then stop a second founding, and so does one that can be reached.
-// A bundle that is no longer fresh needs all four peers, so that one record stops it wherever that is.
+// A bundle that is no longer fresh needs all four peers, so that one record stops it wherever that is, or three that vote already.
 
 // foundedToken is recorded for a replica that votes, by a peer that lacks its true token. No unpacking has it.
 const foundedToken = "founded"
@@ -51,8 +51,15 @@ func (p Port) serveFounder(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else if !first {
 		http.Error(w, "that replica may have been founded before", http.StatusConflict)
+	} else if r.URL.Query().Has(votesWord) {
+		if replica := p.Report().Replica; replica != nil && replica.Proven() && replica.Votes() {
+			_, _ = io.WriteString(w, votesWord) // fails only if the caller has gone
+		}
 	}
 }
+
+// votesWord is a query with which a founder asks whether a peer votes, and the answer of one that does.
+const votesWord = "votes"
 
 // record durably puts a token into a file, unless that has another. Calls for one file must not overlap.
 func record(path string, token []byte) (first bool, err error) {
@@ -64,6 +71,7 @@ func record(path string, token []byte) (first bool, err error) {
 
 // ClaimFromPeers asks the other replicas of a group of genesis whether the holder of a token
 // may found this one. It asks until one has refused, or as many as are needed have agreed and each has had its time to answer.
+// Three that vote are always enough, since the replica then only joins a ledger that runs.
 func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string, needed int) (granted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -74,8 +82,11 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 	words := make(chan word)
 	for _, peer := range peersOf(self) {
 		go func() {
-			for v := silent; v == silent; sleep.For(ctx, retryPause) {
-				v = c.offerToken(ctx, peer, token)
+			askVotes := needed > protocol.Majority
+			for v, pause := silent, retryPause; v == silent || v == agrees && askVotes; sleep.For(ctx, pause) {
+				if v = c.offerToken(ctx, peer, token, askVotes); v == agrees {
+					pause = attemptTimeout
+				}
 				select {
 				case words <- word{peer.Site, v}:
 				case <-ctx.Done():
@@ -84,14 +95,17 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 			}
 		}()
 	}
-	var agreed, tried protocol.SiteSet
-	for patience := time.After(attemptTimeout); agreed.Len() < needed || patience != nil && tried.Len() < protocol.Sites-1; {
+	var agreed, voting, tried protocol.SiteSet
+	for patience := time.After(attemptTimeout); agreed.Len() < needed && voting.Len() < protocol.Majority || patience != nil && tried.Len() < protocol.Sites-1; {
 		select {
 		case w := <-words:
 			if tried |= protocol.SetOf(w.site); w.verdict == refuses {
 				return false, nil
-			} else if w.verdict == agrees {
+			} else if w.verdict != silent {
 				agreed |= protocol.SetOf(w.site)
+			}
+			if w.verdict == agreesAndVotes {
+				voting |= protocol.SetOf(w.site)
 			}
 		case <-patience:
 			patience = nil
@@ -107,7 +121,7 @@ func (c *Client) SayFounded(ctx context.Context, self protocol.Node) {
 	var telling sync.WaitGroup
 	for _, peer := range peersOf(self) {
 		telling.Go(func() {
-			for c.offerToken(ctx, peer, foundedToken) == silent && sleep.For(ctx, attemptTimeout) {
+			for c.offerToken(ctx, peer, foundedToken, false) == silent && sleep.For(ctx, attemptTimeout) {
 			}
 		})
 	}
@@ -129,14 +143,21 @@ type verdict int
 const (
 	silent verdict = iota
 	agrees
+	agreesAndVotes
 	refuses
 )
 
-func (c *Client) offerToken(ctx context.Context, peer protocol.Node, token string) verdict {
+func (c *Client) offerToken(ctx context.Context, peer protocol.Node, token string, askVotes bool) verdict {
+	path := "/founders"
+	if askVotes {
+		path += "?" + votesWord
+	}
 	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	_, _, err := c.do(ctx, call{node: peer, method: http.MethodPost, path: "/founders", body: []byte(token)}.once())
+	said, _, err := c.do(ctx, call{node: peer, method: http.MethodPost, path: path, body: []byte(token)}.once())
 	switch refused, _ := errors.AsType[refusal](err); {
+	case err == nil && string(said) == votesWord:
+		return agreesAndVotes
 	case err == nil:
 		return agrees
 	case refused.status == http.StatusConflict:
