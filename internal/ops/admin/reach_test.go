@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/lab/memnet"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -63,4 +64,17 @@ func TestAnOperatorsConnectionAndItsWaitingCallEndWithItsCredential(t *testing.T
 			}
 		})
 	}
+}
+
+// Site e has a new disk, so it cannot say which revocations it once saved.
+func TestANodeWithNoCopyDoesNotCountAsASiteThatHasAnswered(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		b := newBed(t)
+		reader := b.operator()
+		b.serveAs(b.client(b.credential(self, 0)), reader)
+		b.serveAs(NewClient(must(cluster.Load(b.cluster.Path())), b.credential(self.At(4), 0)), reader)
+		if _, sites := reader.AllCopies(t.Context()); sites != protocol.SetOf(self.Site) {
+			t.Errorf("the sites are %v", sites)
+		}
+	})
 }
