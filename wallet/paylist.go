@@ -425,7 +425,8 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
 	var forgotten bool
 	payments, err := list(w, func(a account) []saved {
-		forgotten = callerKey{Name: normalName(key)}.isNew(a) && a.mayLackAnything()
+		_, used := a.keyRow(normalName(key))
+		forgotten = !used && a.mayLackAnything()
 		return a.paymentsOfList(normalName(key))
 	})
 	if forgotten {
