@@ -2,7 +2,9 @@ package node
 
 import (
 	"os"
-	"runtime"
+	"path/filepath"
+	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,24 +13,17 @@ import (
 // timerSlack is how late the kernel may end a sleep.
 const timerSlack = time.Millisecond
 
-// RelaxTimers makes the process's sleeps coarser. Call it first of all, because
-// it starts the program again in the same process.
+// RelaxTimers makes the process's sleeps coarser.
 //
-// While any goroutine runs, the Go runtime's monitor wakes every 20 µs or so.
-// Slack belongs to a thread and is inherited, so only a fresh start passes it
-// to the monitor. If the system declines, the node is dearer to run but correct.
+// While any goroutine runs, the Go runtime's monitor wakes every 20 µs or so. Slack belongs to a thread,
+// and later threads inherit it. If the system declines, the node is dearer to run but correct.
 func RelaxTimers() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if timersRelaxed() || unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) != nil || !timersRelaxed() {
+	if _, _, err := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0); err != unix.ENOTSUP {
 		return
 	}
-	if program, err := os.Executable(); err == nil {
-		_ = unix.Exec(program, os.Args, os.Environ())
+	// A program that was built with cgo lacks that call. This way reaches other threads only with CAP_SYS_NICE.
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		_ = os.WriteFile(filepath.Join("/proc", thread.Name(), "timerslack_ns"), strconv.AppendInt(nil, timerSlack.Nanoseconds(), 10), 0)
 	}
-}
-
-func timersRelaxed() bool {
-	slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-	return err == nil && time.Duration(slack) >= timerSlack
 }
