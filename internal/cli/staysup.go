@@ -23,7 +23,7 @@ func outliveReaders(root *cobra.Command) {
 		run := cmd.RunE
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			signal.Ignore(syscall.SIGPIPE)
-			out, log := logqueue.New(cmd.OutOrStdout()), logqueue.New(cmd.ErrOrStderr())
+			out, log := logqueue.New(logqueue.Unblock(cmd.OutOrStdout())), logqueue.New(logqueue.Unblock(cmd.ErrOrStderr()))
 			defer out.Flush()
 			defer log.Flush()
 			root.SetOut(out)
