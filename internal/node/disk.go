@@ -17,7 +17,8 @@ import (
 
 // syncFiles comes before a node promises anything, since an operator may just have copied its files to this disk.
 func (n *node) syncFiles() error {
-	return storage.SyncTrees(n.DataDir, filepath.Dir(n.Cluster.DataDir(n.Self)), n.Cluster.Path(), n.Cluster.CAPath())
+	archive, _ := n.Cluster.ArchiveFolder(n.Self) // opening the replica reports any error
+	return storage.SyncTreesAround(archive, n.DataDir, filepath.Dir(n.Cluster.DataDir(n.Self)), n.Cluster.Path(), n.Cluster.CAPath())
 }
 
 // A meteredDir is a data directory that times the syncs of its files.
@@ -62,6 +63,15 @@ func roomAt(path string) (freeBytes, sizeBytes int64, _ error) {
 	var fs unix.Statfs_t
 	err := unix.Statfs(path, &fs)
 	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err
+}
+
+// leastSpareBytes is far more than a replica writes between two looks at its disk.
+const leastSpareBytes = 1 << 30
+
+// roomToSpare reports whether a quarter of the disk is free, and no less than leastSpareBytes. The host's other replicas may need that.
+func (n *node) roomToSpare() bool {
+	free, size, err := roomAt(n.DataDir)
+	return err == nil && free >= max(size/4, leastSpareBytes)
 }
 
 // watchRoom keeps a history of the free room, until ctx ends.

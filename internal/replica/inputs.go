@@ -34,6 +34,20 @@ func (in raftInput) Doubts() bool         { return in.r.leadership.Doubts() }
 func (in raftInput) Whole() bool          { return in.r.self.Whole }
 func (in raftInput) Slack() time.Duration { return in.r.slack() }
 
+func (in raftInput) SlackOf(h *peers.Heartbeat) time.Duration { return in.r.slackOf(h) }
+func (in raftInput) OwnSlack() time.Duration                  { return in.r.ownSlack() }
+
+// ownSlack is for our own fetching.
+func (r *Replica) ownSlack() time.Duration { return r.slackOf(&r.self) }
+
+// slackOf is [leadership.State.SlackOf], or zero until the log has first been opened.
+func (r *Replica) slackOf(h *peers.Heartbeat) time.Duration {
+	if r.leadership == nil {
+		return 0
+	}
+	return r.leadership.SlackOf(h)
+}
+
 // slack is [leadership.State.Slack], or zero until the log has first been opened.
 func (r *Replica) slack() time.Duration {
 	if r.leadership == nil {

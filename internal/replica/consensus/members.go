@@ -73,25 +73,26 @@ func (ch change) apply(m peers.Members) (peers.Members, *pb.ConfChangeV2) {
 
 // nextChange returns the step that brings the members closer to the identities
 // that the leader hears from.
-func (c *Config) nextChange() (change, bool) {
+func (c *Config) nextChange(r *replication) (change, bool) {
 	v := c.Table
 	if v.Members.Joint() {
 		return change{step: endSwap, id: v.Self}, true
 	}
+	answers := func(p *peers.Peer) bool { return v.Answers(p, c.Input.SlackOf(&p.Heartbeat)) }
 	for p := range v.Others {
 		// A replica's new host is made a voter only once the map says that its move cannot be called off.
-		if other := v.OtherHost(p.Site); c.answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
+		if other := v.OtherHost(p.Site); answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
 			p = other
 		} else if p.Moving {
 			continue
 		}
 		switch learner := v.Members.Learners[p.Site]; {
-		case !c.answers(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
+		case !answers(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
 		case learner != 0 && learner != p.ID:
 			return change{step: dropLearner, id: learner}, true
 		case learner == 0 && v.Members.Voters[p.Site] != p.ID:
 			return change{step: addLearner, id: p.ID}, true
-		case learner == p.ID && c.mayPromote(p):
+		case learner == p.ID && c.mayPromote(p, &r.followers[p.Host].lag):
 			swap := change{step: beginSwap, id: learner}
 			if p.Moving || v.Members.MovedIn[p.Site] != 0 { // or a move that was called off could be made again
 				swap.mapVersion = p.MapVersion
@@ -105,7 +106,7 @@ func (c *Config) nextChange() (change, bool) {
 // mayPromote reports whether a learner may become a voter. If it is filling, three voters
 // must hold what it lacks. Otherwise an operator who wiped one site after another, each
 // as soon as the last was voting again, could wipe the last copy of the archive.
-func (c *Config) mayPromote(learner *peers.Peer) bool {
+func (c *Config) mayPromote(learner *peers.Peer, lag *lag) bool {
 	v := c.Table
 	holders := v.Count(func(p *peers.Peer) bool {
 		return v.Members.Voters.Has(p.ID) && c.follows(p) && p.Whole && p.Fitness != peers.Unable
@@ -113,7 +114,16 @@ func (c *Config) mayPromote(learner *peers.Peer) bool {
 	if c.Input.Whole() {
 		holders++
 	}
-	return c.follows(learner) && (!learner.Filling || holders >= protocol.Majority)
+	return c.hasCaughtUp(learner, lag) && (!learner.Filling || holders >= protocol.Majority)
+}
+
+// hasCaughtUp judges a learner by its own round trips. If those outlast what the leader pushes, it may have to go on
+// pulling for ever. It is then as near as it can get once it lags by two of them: one between its pulls, and one to tell us.
+func (c *Config) hasCaughtUp(learner *peers.Peer, lag *lag) bool {
+	v, slack := c.Table, c.Input.SlackOf(&learner.Heartbeat)
+	running := learner.Term == c.published.Term && !learner.Recovering && !learner.Loading
+	keepsPace := running && lag.covers(learner.Applied, v.Now-peers.TouchTimeout-2*slack)
+	return v.Follows(learner, &c.published, slack) || slack > 0 && keepsPace
 }
 
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one
@@ -122,7 +132,7 @@ func (n *Node) UpdateMembers() {
 	if n.applier.reported < max(n.applier.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
 		return
 	}
-	ch, ok := n.nextChange()
+	ch, ok := n.nextChange(&n.term.replication)
 	if !ok {
 		return
 	}

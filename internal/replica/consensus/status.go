@@ -20,6 +20,9 @@ type Input interface {
 	Whole() bool
 	// Slack is what timeouts are lengthened by, while the round trips of every majority are long.
 	Slack() time.Duration
+	// SlackOf is the slack for one replica's return, which is more if that replica alone is far away. OwnSlack is ours.
+	SlackOf(*peers.Heartbeat) time.Duration
+	OwnSlack() time.Duration
 }
 
 // A Status is what a [Node] tells the other parts of its replica, beyond its section of the heartbeat.
@@ -70,7 +73,10 @@ func (n *Node) Publish() (Status, peers.Log) {
 	}, n.published
 }
 
-func (c *Config) answers(p *peers.Peer) bool { return c.Table.Answers(p, c.Input.Slack()) }
+// answers is for our own catching up.
+func (c *Config) answers(p *peers.Peer) bool {
+	return c.Table.Answers(p, c.Input.OwnSlack())
+}
 
 func (c *Config) follows(p *peers.Peer) bool {
 	return c.Table.Follows(p, &c.published, c.Input.Slack())

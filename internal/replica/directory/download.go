@@ -62,8 +62,8 @@ func sumUpMissing(fetcher *transfer.Fetcher, archived func(storage.Blob) bool) (
 	return m
 }
 
-// copying is the state of fetching a peer's checkpoint. The source keeps no account of it, and
-// goes on making checkpoints. Blobs are fetched newest first, since those last longest. When
+// copying is the state of fetching a peer's checkpoint. The source goes on making checkpoints, and keeps
+// this one only while it has room to spare. Blobs are fetched newest first, since those last longest. When
 // one is gone, the next round takes the source's newer checkpoint and fetches only what that
 // adds, so the rounds get shorter.
 type copying struct {
@@ -120,6 +120,9 @@ func (d *download) keepSource(now time.Duration, s RaftState, own *opened, reach
 		p := d.peers.at(k.Host)
 		// A checkpoint that has to be saved for us cannot be confirmed while nothing commits.
 		candidates[i].Reserve = k.Reserve || awaited && k.Host != was && p.Saved < leastUseful(p, own.logBase, s)
+		// The checkpoint itself may fill a link until it loses frames, and would do so at the next source too. So its speed decides.
+		sending := k.Host == was && c.fetchedBytes > 0 && p.RestartedAt < c.firstAt
+		candidates[i].Lossy = k.Lossy && !sending
 	}
 	if was != source.None {
 		p := d.peers.at(was)

@@ -36,6 +36,17 @@ func (s *clock) RoundTrip() time.Duration { return s.slack.trip + s.slack.write 
 // Slack returns what timeouts are lengthened by, while the round trips of every majority are long.
 func (s *clock) Slack() time.Duration { return s.slack.agreed }
 
+// SlackOf returns the slack for one replica's return, given its heartbeat. It goes by that replica's own quickest
+// majority, since one that is far from four near sites must still fetch, and become a voter. No failover waits for this.
+func (s *clock) SlackOf(h *peers.Heartbeat) time.Duration {
+	return max(s.slack.agreed, slackFor(h.MajorityTrip))
+}
+
+// slackFor leaves room for a round trip that is worse than any so far.
+func slackFor(trip time.Duration) time.Duration {
+	return 2 * min(max(trip, suitedTrip)-suitedTrip, maxSlack/2)
+}
+
 func (s *clock) answers(p *peers.Peer) bool { return s.view.Answers(p, s.slack.agreed) }
 
 func (s *clock) follows(p *peers.Peer) bool {
@@ -79,6 +90,6 @@ func (s *slack) sample(v *Input, stalledAt time.Duration) {
 			s.trip = min(s.trip, p.MajorityTrip)
 		}
 	}
-	s.agreed = 2 * max(s.trip-suitedTrip, 0) // which leaves room for a round trip that is worse than any so far
+	s.agreed = slackFor(s.trip)
 	s.disks = min(max(writesAllowed*(s.write-allowance), 0), maxSlack)
 }
