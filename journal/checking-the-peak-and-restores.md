@@ -27,7 +27,7 @@ At 100,000 a second the check took 4.6 cores with its relays, and the cluster 7.
 A restore from the backup alone may take confirmations back, so "final" cannot be judged as usual. We did not give each rule an exception.
 The checker instead drops all that the old cluster said from five seconds before its backup stopped, and every rule must hold for the rest, across the restore. In the other two kinds of restore it drops nothing.
 Rule 25 judges what was dropped: a confirmation may become only `LOST_IN_RESTORE`, and a rejection may not become a confirmation.
-**So a double spend within the dropped seconds would go unseen,** unless the restore kept both payments.
+That hid a double spend within the dropped seconds, so [rule 25 now also judges the old cluster until its end](bugs/1200-check-misses-a-restores-last-seconds.md).
 
 The operator's `--supply` is copied from the plan. Rule 6 then holds the audits to the issuer's confirmed orders.
 

@@ -48,10 +48,9 @@ These holes remain. They are limits of the check, and a user of Kestrel sees not
 
 - The ten seconds of rule 11 still need three wholly sound sites. A wiped site counts as unsound for as long as it takes to rebuild.
 - The status is not judged by links that are only thin, late or lossy, nor by the nodes of a group that a job added or of a replica that is being moved. The record cannot say whether those could be spared.
-- Nor does it say whether a running replica has caught up, so a status that counts one too early passes, unless the plan then takes that status at its word. Several plans do.
+- Nor does it say whether a running replica has caught up. [The count must fit the states](1202-check-misses-spare-sites-and-lost-writes.md), but a status that calls a replica `following` too early passes, unless the plan then takes that status at its word. Several plans do.
 - A false alarm passes if some payment of the last four seconds took over a second, under a fault that may have cost a leader.
 - The tester relays every link, so it starves with the cluster. It reports how late its own timer was, but still fails the run.
-- No plan loses unsynced writes, since those survive in the kernel when a process is killed. Only the simulator covers that.
 - A run in which the machine is suspended cannot judge expiries. It says so, and fails.
 
 ## Tests
