@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/provider/paylist"
 	"kestrel.example/kestrel/money"
@@ -205,7 +206,7 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 	return out.print(summary, "%s\n%d are paid, %d of them by an earlier run. The receipts are in %s.", text, paid, earlier, path)
 }
 
-// replaceFile writes a private file, and leaves either the old one or the new.
+// replaceFile writes a private file, and leaves either the old one or the new. Once it has returned, the new one survives a power cut.
 func replaceFile(path string, write func(io.Writer) error) error {
 	dir, name := filepath.Split(path)
 	temp, err := os.CreateTemp(dir+".", name+".*.tmp")
@@ -216,5 +217,5 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temp.Name(), path)
+	return durable.Rename(temp.Name(), path)
 }

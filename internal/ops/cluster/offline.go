@@ -66,7 +66,7 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
-	err := o.writeNode(bundle, node, bundle.Endpoint(node), mapName)
+	err := errors.Join(o.writeNode(bundle, node, bundle.Endpoint(node), mapName), bundle.dateBundle(node))
 	if !node.Role.HasLog() {
 		return err
 	}
