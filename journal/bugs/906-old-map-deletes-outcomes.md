@@ -23,5 +23,6 @@ Nothing is deleted while a leader cannot reach the map, or for two seconds after
 
 ## Attack
 
-The first script holds. A tester then paused three replicas while the period was lengthened, and the leader deleted what had come of age meanwhile. A gap of over 20 s now counts as no time,
-as `TestALeaderPrunesNothingForTheTimeThatItWasPaused` shows. After a shorter pause, outcomes that were within those seconds of their old end can still go.
+The first script holds. A tester then paused three replicas while the period was lengthened, and the leader deleted what had come of age meanwhile. Any pause of over 2 s now counts as no time,
+as `TestALeaderPrunesNothingForTheTimeThatItWasPaused` and `TestAShortPauseDoesNotCountTowardsTheRetention` show. A first version went by the gaps between entries, and so missed pauses of under 20 s.
+Like any leader, it goes on by the old period for the second or two until it hears of the new one.

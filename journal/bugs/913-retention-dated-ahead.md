@@ -21,7 +21,8 @@ The time in which a coordinator had no leader is never made up, where a new rete
 
 ## What is left
 
-A log of level 0 cannot pass the clock on. So before `upgrade finalise`, a leader that is elected during such a leap still takes the wrong date.
+A log of level 0 cannot pass the clock on. So before `upgrade finalise`, a leader that is elected during such a leap still takes the wrong date (`TestANewLeaderOfTheBaseLevelPrunesOnTime`).
+With no record of measured time, that leader cannot tell a leap from a long stop. It could only prune nothing at level 0, which would fill the disks of a cluster that relies on its retention.
 
 ## Attack
 

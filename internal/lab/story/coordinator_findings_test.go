@@ -66,8 +66,9 @@ func TestAForgedMoveNumberStopsNoLaterMove(t *testing.T) {
 	a := s.open(coin)
 	s.orderMove(third, moveOf(1000, coin, third, left), protocol.CalledOff)
 	a.aim(1, left, right)
-	for range 12 {
-		s.run([]int{left, right, third}, a)
+	for until := s.now + time.Minute; s.now < until; {
+		a.commit()
+		a.talk(left, right, third)
 		s.carry()
 	}
 	if owned := describe(s.shards[third]).Shard.Ranges; owned > 0 {

@@ -1,0 +1,19 @@
+# 1091. A leader whose archive is away does not hand over
+
+Open. 2027-01-09. It is K65, which a review of the documents listed.
+
+## How it shows
+
+Only the leader answers for old outcomes. Without its archive it says "try again" for good, though four sites could answer. `TestALeaderWhoseArchiveIsAwayMakesWay` shows it.
+
+## The attempt
+
+The leader blamed itself whenever such a read failed. One old outcome was then asked for each second, for ten simulated minutes.
+
+| archives away | answered | changes of leader |
+|---|---|---|
+| the preferred site's | 590 of 599 | 9 |
+| all five | 0 of 599 | 133 |
+
+That passes the test, but lets any provider's question pause payments every few seconds when no hand-over can help. So it was not kept.
+A cure needs heartbeats to say whose archive answers, or lets followers answer from sealed files, as they do for proofs.
