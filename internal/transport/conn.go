@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/rawio"
+	"kestrel.example/kestrel/internal/ops/pki"
 )
 
 // A socket's read buffer grows from the first of these to the second while reads fill it.
@@ -41,6 +42,10 @@ func (c *conn) handshake(ctx context.Context) error {
 		return err
 	}
 	err := c.HandshakeContext(ctx)
+	if err == nil {
+		state := c.ConnectionState()
+		c.socket.expires = pki.PeerExpires(&state)
+	}
 	if _, network := errors.AsType[net.Error](err); err == nil || network || ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}

@@ -150,7 +150,6 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 	if err != nil {
 		return protocol.Node{}, err
 	}
-	c.socket.expires = pki.PeerExpires(&state)
 	if !t.config.Cluster.Map().Admits(id.Role, id.Name, id.Serial) && id.Role.IsNode() {
 		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)
 	}
