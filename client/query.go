@@ -110,12 +110,18 @@ func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
 func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
 	ask := c.outcomes.ask
 	if wantsTwoSites(ctx) {
-		ask = c.agreement.outcomes.ask
+		ask = c.agreedOutcomes
 	}
 	results, err := ask(ctx, refs)
 	if err := c.journal.keepOutcomes(ctx, refs, results); err != nil {
 		return nil, err
 	}
+	return results, err
+}
+
+func (c *Client) agreedOutcomes(ctx context.Context, refs []money.Ref) ([]Result, error) {
+	results, err := askSameLedger(ctx, c, c.agreement.outcomes, refs)
+	c.memory.remember(refs, results)
 	return results, err
 }
 
@@ -136,7 +142,7 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
 	if wantsTwoSites(ctx) {
-		return c.agreement.coins.ask(ctx, coins)
+		return askSameLedger(ctx, c, c.agreement.coins, coins)
 	}
 	return c.coins.ask(ctx, coins)
 }
@@ -193,30 +199,6 @@ func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c
 		all = append(all, answers...)
 	}
 	return all, nil
-}
-
-// Audit totals the money in existence, which needs the auditor's role. If the audit fails
-// at one site, it tries the others in turn. After an error it is safe to try again.
-func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
-	var tried []string
-	var failures []error
-	for range c.config.Sites {
-		// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
-		live, err := c.liveValidator(ctx, tried)
-		if err != nil {
-			return nil, errors.Join(append(failures, err)...)
-		}
-		response, err := live.audit.RunAudit(ctx, connect.NewRequest(&api.RunAuditRequest{}))
-		if err == nil {
-			return response.Msg.Audit, nil
-		}
-		// A site that is cut off from the others is live too, and would be found again.
-		tried, failures = append(tried, live.site), append(failures, fmt.Errorf("auditing at site %s: %w", live.site, err))
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, errors.Join(failures...)
 }
 
 // liveValidator returns one that answers, at a site which has not been tried.

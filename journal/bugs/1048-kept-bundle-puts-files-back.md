@@ -1,0 +1,31 @@
+# 1048. A kept first bundle puts back its cluster file and credentials
+
+Partly mended. 2027-01-09. K56 in the list of 1bac1a95, from a review.
+
+## How it showed
+
+In a test, unpacking it again undid a change to `cluster.toml`, and a renewal.
+
+## Cause
+
+It was treated as a renewal.
+
+## Fix
+
+`unpack` knows a first bundle by its date or its founding file. It refuses one that would replace a credential or a public file of an installed host.
+
+## Tests
+
+`TestAKeptFirstBundlePutsNothingBack`.
+
+## Cost
+
+An operator who copies first bundles, and does not move them, must remove them before the next command writes there.
+
+## What is left
+
+A kept bundle of a job or a renewal still replaces later files. A host with no nodes takes any first bundle: behind address translation it cannot tell which name is its own.
+
+## Attack
+
+The first fix passed over the public files in silence. A tester left the first bundle at the desk, where `authority begin` wrote into it, and `unpack` then reported a new `ca.pem` that it had not installed. Hence the refusal.
