@@ -75,7 +75,7 @@ func (o operator) confirmRevocation(ctx context.Context) (admin.Reach, error) {
 	reach := o.nodes.AwaitRevocations(ctx)
 	if !reach.Lasts() {
 		return reach, fmt.Errorf("the revocation is not confirmed. The map has it, but other nodes have saved it at only %s, so it could be lost with the map: "+
-			"bring back three sites, and revoke it again by its --serial", plural(reach.Saved.Len(), "site"))
+			"mend three sites, and revoke it again by its --serial.%s", plural(reach.Saved.Len(), "site"), describeReach(reach))
 	}
 	return reach, nil
 }

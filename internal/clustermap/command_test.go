@@ -236,10 +236,11 @@ func TestTheStatusSaysWhichNodesDoNotAgreeOnTheMap(t *testing.T) {
 	r := newRig(t)
 	r.want("", operator, Command{Verb: Revoke, Serial: "a"})
 	for want, change := range map[string]func(*health.Report){
-		"":                                 func(report *health.Report) { report.MapVersion-- },
-		"The map is out of date on":        func(report *health.Report) { report.MapVersion, report.Clock = r.Version-1, r.now.Add(maxMapLag+1) },
-		"The map is out of date on shard-": func(report *health.Report) { report.MapVersion = 0 },
-		"A map that the others never had":  func(report *health.Report) { report.MapHash = []byte("other") },
+		"":                                  func(report *health.Report) { report.MapVersion-- },
+		"The map is out of date on":         func(report *health.Report) { report.MapVersion, report.Clock = r.Version-1, r.now.Add(maxMapLag+1) },
+		"The map is out of date on shard-":  func(report *health.Report) { report.MapVersion = 0 },
+		"The map cannot be saved on shard-": func(report *health.Report) { report.CannotSaveMap = true },
+		"A map that the others never had":   func(report *health.Report) { report.MapHash = []byte("other") },
 	} {
 		r.change = func(report *health.Report) {
 			if report.Clock = r.now; report.Node == named("shard-0-b") {

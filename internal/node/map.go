@@ -103,7 +103,9 @@ func nudge(waiting chan struct{}) {
 func (n *node) saveMap() error {
 	n.saving.Lock()
 	defer n.saving.Unlock()
-	return n.Cluster.WriteMap(n.Self, n.Cluster.Map())
+	err := n.Cluster.WriteMap(n.Self, n.Cluster.Map())
+	n.saveFailed.Store(err != nil)
+	return err
 }
 
 // keepMap saves each version that the node adopts, until ctx ends. It calls removed if the map has no more use for this process.

@@ -27,4 +27,5 @@ The command opens a connection to each node. It takes a few more round trips, an
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester made nodes' directories read-only. The command named those nodes and pointed to the status, which was healthy. With three such sites, its error named none.
+The error now names them, and so does the status (`TestANodeReportsThatItCannotSaveTheMapUntilItCan`). A save that hangs is still named only by the command.
