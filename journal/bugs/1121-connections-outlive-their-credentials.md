@@ -15,6 +15,8 @@ Only TLS's handshake looked at the dates. A revocation was checked when a call b
 `pki.Peer` refuses an expired certificate, which covers each request and answer at an admin port. A peer link reads nothing after the expiry. A validator dismisses such a connection as it does a revoked one, and that now cancels the calls on it.
 An admin port closes a connection whose caller is barred during a request.
 
+Our first version noted a link's expiry each time that its peer was identified, which raced with the reader. The handshake now does that.
+
 A cancelled call is not told "permission denied", since its payment may settle. An expired node gets 401 and not 403, from which it would conclude that it is revoked, and stay down.
 The Go client does not itself leave a validator whose certificate expires. No other node hears that validator any more.
 
