@@ -22,6 +22,7 @@ const (
 	spellingTable = 'e' // a name in its normal form → an owner's name that is not
 	callerTable   = 'z' // name → callerRow
 	deviceTable   = 'x' // a device's address, as text → deviceRow
+	fenceTable    = 'f' // → fenceRow
 
 	ownerTable   = 'o' // → owner
 	balanceTable = 'b' // → totals

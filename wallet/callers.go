@@ -71,16 +71,23 @@ func (s *Store) Grant(c Caller) (token string, _ error) {
 	return token, nil
 }
 
-// Revoke removes a caller. Its next call is refused.
+// Revoke removes a caller. Its next call is refused. Old copies of the store learn of it from the store's next mark.
 func (s *Store) Revoke(name string) error {
 	return s.db.Update(func(tx *kv.Tx) error {
-		if tx.Get(callerKeyOf(name)) == nil {
+		var revoked callerRow
+		if !load(tx, callerKeyOf(name), &revoked) {
 			return notFound(fmt.Errorf("there is no caller %q: see kestrel wallet callers", name))
 		}
-		tx.Set(callerKeyOf(name), nil)
-		s.callers.Store(callersIn(tx))
+		if s.removeCaller(tx, name); s.fenced {
+			s.fence.change(tx, func(row *fenceRow) { row.Revoked = append(row.Revoked, revoked.TokenHash) })
+		}
 		return nil
 	})
+}
+
+func (s *Store) removeCaller(tx *kv.Tx, name string) {
+	tx.Set(callerKeyOf(name), nil)
+	s.callers.Store(callersIn(tx))
 }
 
 // Callers returns the callers, in order of their names.

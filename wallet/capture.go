@@ -75,6 +75,9 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || taken.Token != t.String() {
 		_, absent, unclear = lookUp(ctx, c, t.receipt.Coin)
 	}
+	if len(absent) > 0 { // a later copy of this wallet may have spent it
+		unclear = w.store.lookFirst(ctx, c)
+	}
 	p, refusal := draft(c.Info(), len(absent) > 0)
 	sent, err := w.send(ctx, c, func(a account) (_ saved, err error) {
 		if first, repeated, err = a.earlierSpend(p); err != nil || repeated {

@@ -385,22 +385,37 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 	salvageAfterBadRecords(t, true, 4)
 }
 
+// nextRecord returns the number that a short mirror's next record will have.
+func nextRecord(t *testing.T, w testWallet) (number byte) {
+	db := must(bolt.Open(copyOf(t, w.store.Mirror()), 0o600, &bolt.Options{ReadOnly: true}))
+	defer db.Close()
+	check(db.View(func(tx *bolt.Tx) error {
+		last, _ := tx.Bucket([]byte("log")).Cursor().Last()
+		number = last[7] + 1
+		return nil
+	}))
+	return number
+}
+
 func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 	l, w := newLedger(), mirrored(t)
 	receipts := l.give(w.Address(), 50, 10)
+	var records []byte
 	for _, r := range receipts {
+		records = append(records, nextRecord(t, w))
 		must(w.Receive(t.Context(), l, r))
 	}
+	saving := nextRecord(t, w)
 	must(w.Pay(t.Context(), l, stranger, 25))
 	mirror, path := w.store.Mirror(), filepath.Join(t.TempDir(), "new")
 	check(w.Close())
 	db := must(bolt.Open(copyOf(t, mirror), 0o600, nil))
 	db.View(func(tx *bolt.Tx) error {
-		for _, number := range []byte{1, 2, 30, 52} { // its network, a coin that is spent, one that is not, and the payment's saving, which has a spare
+		for _, number := range []byte{1, records[0], records[28], saving} { // its network, a coin that is spent, one that is not, and the payment's saving, which has a spare
 			record := tx.Bucket([]byte("log")).Get([]byte{7: number})
 			overwrite(mirror, record, make([]byte, len(record)))
 		}
-		if spare := tx.Bucket([]byte("spare")).Get([]byte{7: 52, 8: 0}); spareToo {
+		if spare := tx.Bucket([]byte("spare")).Get([]byte{7: saving, 8: 0}); spareToo {
 			overwrite(mirror, spare, make([]byte, len(spare)))
 		}
 		return nil

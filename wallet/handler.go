@@ -385,12 +385,13 @@ func (h handler) maintain(ctx context.Context, w *Wallet, in *walletapi.Maintain
 	return out, err
 }
 
-func (h handler) callers(_ context.Context, in *walletapi.CallersRequest) (_ *walletapi.CallersResponse, err error) {
+func (h handler) callers(ctx context.Context, in *walletapi.CallersRequest) (_ *walletapi.CallersResponse, err error) {
 	out := new(walletapi.CallersResponse)
 	if g := in.Grant; g != nil {
 		out.Token, err = h.store.Grant(Caller{g.Name, Role(g.Role), int(g.CallsPerSecond)})
 	} else if in.Revoke != nil {
 		err = h.store.Revoke(*in.Revoke)
+		h.store.markNow(ctx, h.cluster)
 	}
 	all, unread := h.store.Callers()
 	out.Callers = mapAll(all, func(c Caller) *walletapi.Caller {

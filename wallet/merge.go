@@ -79,7 +79,7 @@ func (w *Wallet) toSelf(info client.Info, inputs []money.Coin) money.Payment {
 }
 
 // Maintain works in the background of a long-lived program, until ctx ends. For
-// every wallet in the store, it finishes pending payments and merges small coins. Once
+// every wallet in the store, it finishes pending payments and merges small coins. It sends any mark that the store owes. Once
 // an hour it calls [Store.Verify]. It passes each failure to report, and tries again later. Run one for each store.
 func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 	s.activity.takeTouched()
@@ -105,6 +105,7 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 		wake()
 		s.verifyOften(ctx, complain)
 	})
+	background.Go(func() { s.keepMarking(ctx, c, complain) })
 	var working sync.Map // the owners' names
 	var workers errgroup.Group
 	workers.SetLimit(maxMaintained)

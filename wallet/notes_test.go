@@ -25,6 +25,7 @@ func TestAWalletThatCanKeepNoNoteSendsNothing(t *testing.T) {
 	for _, whileOpen := range []bool{false, true} {
 		l := newLedger()
 		path, notes := withOwnCache(t, l)
+		earlier := len(l.outcomes)
 		if whileOpen {
 			w := open(t, path)
 			blockDir(notes)
@@ -36,8 +37,8 @@ func TestAWalletThatCanKeepNoNoteSendsNothing(t *testing.T) {
 		wantError(t, errorOf(w.Pay(t.Context(), l, stranger, 5, wallet.WithKey("k"))), "XDG_CACHE_HOME")
 		wantError(t, w.store.Err(), "XDG_CACHE_HOME")
 		w.Resume(t.Context(), l)
-		if b := must(w.Balance()); len(l.outcomes) > 0 || b.Spendable+b.Reserved != 100 {
-			t.Fatalf("it has sent %d payments, and its balance is %+v", len(l.outcomes), b)
+		if b := must(w.Balance()); len(l.outcomes) > earlier || b.Spendable+b.Reserved != 100 {
+			t.Fatalf("it has sent %d payments, and its balance is %+v", len(l.outcomes)-earlier, b)
 		}
 		check(errors.Join(w.Close(), os.Remove(notes)))
 		w = open(t, path)

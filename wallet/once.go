@@ -227,6 +227,11 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	}
 	var repeated bool
 	knownUnpaid := key.Name == "" && d == nil
+	if !knownUnpaid {
+		if err := w.lookBeforePaying(ctx, c, func(a account) bool { return a.mayPayAfresh(key, d) }); err != nil {
+			return Payment{}, maybePaid(err)
+		}
+	}
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
 		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {
 			if repeated && a.addDelivery(&s, o.deliverTo) {
@@ -267,6 +272,21 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		err = maybePaid(err)
 	}
 	return p, w.dateIfDoubted(c, err)
+}
+
+func (k callerKey) isNew(a account) bool {
+	_, used := a.keyRow(k.Name)
+	return !used
+}
+
+// mayPayAfresh is false of a call that is sure to be a repeat. A debt's pending payment may be rejected meanwhile.
+func (a account) mayPayAfresh(key callerKey, d debt) bool {
+	if d != nil {
+		if earlier, _, found := d.latest(a); found && earlier.confirmed() {
+			return false
+		}
+	}
+	return key.isNew(a)
 }
 
 // paidFor returns the payment that a call repeats. If it repeats none, it returns the debt's last rejected payment, if any.

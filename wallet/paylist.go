@@ -231,6 +231,9 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, maybePaid(err)
 	}
 	if !o.dryRun {
+		if err := w.lookBeforePaying(ctx, c, key.isNew); err != nil {
+			return nil, maybePaid(err)
+		}
 		if o.knownAs != "" && !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			if results, err := w.PayList(ctx, c, payees, append(slices.Clip(options), DryRun())...); errors.Is(err, errUnfinishedList) {
 				return results, err

@@ -86,6 +86,9 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 	if err == nil && len(unspent) == 0 {
 		fate, err = clearOutcomes(ctx, c, []money.Ref{t.receipt.Ref})
 	}
+	if err == nil {
+		err = w.store.lookFirst(ctx, c)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -116,6 +119,9 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		a.useKey(key, money.Ref{}, nil)
 		return nil
 	})
+	if err == nil {
+		w.markChange(ctx, c)
+	}
 	if err == nil && row.Doubtful {
 		err = mark(errors.New("the money is reserved, but the wallet has lost some of its history, and may have taken this token before: look in your own records"), ErrDoubtful)
 	}

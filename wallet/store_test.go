@@ -163,7 +163,8 @@ func TestWalletRefusesAMirrorThatIsNotItsHistory(t *testing.T) {
 
 	onAnotherMachine()
 	fork := open(t, oldFile) // it makes the old mirror as long as the true one
-	fork.receiveAll(t, l, l.give(fork.Address(), 1, 9))
+	unaware := newLedger()
+	fork.receiveAll(t, unaware, unaware.give(fork.Address(), 1, 9))
 	check(fork.Close())
 	onAnotherMachine()
 	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "old copy")

@@ -25,7 +25,7 @@ func (w *Wallet) PrepareSuccession(ctx context.Context, c Cluster, successor mon
 
 // prepareOnAuthority prepares a mint or a succession, which lacks only the authority coin.
 func (w *Wallet) prepareOnAuthority(ctx context.Context, c Cluster, p money.Payment, validFor time.Duration, options []PayOption) (*Order, error) {
-	key, first, err := w.preparedFor(c, termsOf(p), options)
+	key, first, err := w.preparedFor(ctx, c, termsOf(p), options)
 	if first != nil || err != nil {
 		return first, err
 	}

@@ -266,6 +266,13 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			putOff("the service has more work than its cores or its disk can do, and %d calls are waiting", len(s.queue.places))
 			return
 		}
+		if err := s.Store.LookForLaterCopy(ctx, s.Cluster); err != nil { // which may have revoked the token
+			refuse(w, r, connect.CodeUnavailable, "%v", err)
+			return
+		} else if err := s.checkCaller(ctx); err != nil {
+			errorWriter.Write(w, r, err)
+			return
+		}
 		r = r.WithContext(ctx)
 		r.Body = guardedBody{http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes), allowed.size, func() error { return s.checkCaller(ctx) }}
 		growStack(false, 0)

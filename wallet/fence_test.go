@@ -1,0 +1,215 @@
+package wallet_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// putBackAfterPaying returns a closed wallet whose files are both from before it paid a stranger 5 under the key "k".
+func putBackAfterPaying(t *testing.T, l *ledger) string {
+	path, _ := withOwnCache(t, l)
+	backup := backUp(t, path)
+	w := open(t, path)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 20)) // which it spends, so that the old copy's coin stays good
+	must(w.Pay(t.Context(), l, stranger, 5, wallet.WithKey("k")))
+	check(errors.Join(w.Close(), os.Rename(backup, path), os.Rename(wallet.DefaultMirror(backup), wallet.DefaultMirror(path))))
+	return path
+}
+
+func TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain(t *testing.T) {
+	l := newLedger()
+	path := putBackAfterPaying(t, l)
+	onAnotherMachine()
+	if open(t, path).Pay(t.Context(), l, stranger, 5, wallet.WithKey("k")); heldBy(l, stranger) != 5 {
+		t.Errorf("the payee of 5 has %d", heldBy(l, stranger))
+	}
+}
+
+func TestTwoMirrorsOnTwoMachinesDoNotBothSell(t *testing.T) {
+	l := newLedger()
+	path, _ := withOwnCache(t, l)
+	copied := copyOf(t, wallet.DefaultMirror(path))
+	w := adopt(t, path, must(wallet.Open(path, wallet.Options{Mirror: path + ".new"})))
+	sale := l.give(w.Address(), 1, 7)[0]
+	must(w.Receive(t.Context(), l, sale))
+	onAnotherMachine()
+	check(os.Remove(path))
+	removeAll(filepath.Join(filepath.Dir(path), "*.current"))
+	if _, err := restore(t, copied).Receive(t.Context(), l, sale); err == nil {
+		t.Error("one receipt is taken twice")
+	}
+}
+
+// snapshot returns a function that opens the wallet as it is now, on a machine that has seen nothing since.
+func (w testWallet) snapshot(t *testing.T) func() testWallet {
+	mirror := copyOf(t, w.store.Mirror())
+	return func() testWallet {
+		onAnotherMachine()
+		return restore(t, mirror)
+	}
+}
+
+// keepBusy uses up the marks that a store may send at will.
+func (w testWallet) keepBusy(t *testing.T, l *ledger) {
+	for _, r := range l.give(w.Address(), 20, 1) {
+		must(w.Receive(t.Context(), l, r))
+	}
+}
+
+func (w testWallet) oweRefund(t *testing.T, l *ledger) money.Coin {
+	r := l.give(must(w.NewRequest("tea", 9, time.Now().Add(time.Hour))).To, 1, 5)[0]
+	wantErrorIs(t, errorOf(w.Receive(t.Context(), l, r)), wallet.ErrMismatch)
+	return r.Coin
+}
+
+// A ledgerAway answers nothing.
+type ledgerAway struct{ *ledger }
+
+func (ledgerAway) Submit(context.Context, []byte) (client.Result, error) {
+	return client.Result{}, errLost
+}
+
+func (ledgerAway) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
+	return nil, errLost
+}
+
+func TestAnOldCopyRepeatsNothingHoweverLongItHasLain(t *testing.T) {
+	ctx := t.Context()
+	for name, prepare := range map[string]func(*upgraded, testWallet) func(testWallet) error{
+		"a request": func(l *upgraded, _ testWallet) func(testWallet) error {
+			bill := wallet.Request{Network: network, To: stranger, Amount: 5, Reference: "bill", Expiry: 1 << 40, Made: time.Now().Unix()}
+			return func(w testWallet) error { return errorOf(w.PayRequest(ctx, l, bill)) }
+		},
+		"a list": func(l *upgraded, _ testWallet) func(testWallet) error {
+			return func(w testWallet) error { return errorOf(w.PayList(ctx, l, linesOf(2, 3), wages)) }
+		},
+		"a refund": func(l *upgraded, w testWallet) func(testWallet) error {
+			coin := w.oweRefund(t, l.ledger)
+			return func(w testWallet) error { return errorOf(w.PayRefund(ctx, l, coin, stranger)) }
+		},
+		"a token": func(l *upgraded, w testWallet) func(testWallet) error {
+			token, _ := must(funded(t, l.ledger, 9).Reserve(ctx, l, w.Address(), 9, time.Now().Add(240*time.Hour))).Token()
+			return func(w testWallet) error {
+				return errorOf(w.TakeToken(ctx, l, token, time.Time{}, wallet.Lasting(time.Hour)))
+			}
+		},
+		"a redeem": func(l *upgraded, _ testWallet) func(testWallet) error {
+			return func(w testWallet) error {
+				order, err := w.PrepareRedeem(ctx, l, 5, time.Hour, wages)
+				if err != nil {
+					return err
+				}
+				return errorOf(w.Submit(ctx, l, signed(order)))
+			}
+		},
+	} {
+		for _, idle := range []time.Duration{0, 9 * time.Hour} {
+			l, w := newUpgraded(), mirrored(t)
+			w.receiveAll(t, l.ledger, l.give(w.Address(), 1, 100))
+			act := prepare(l, w)
+			old, coins := w.snapshot(t), maps.Clone(l.unspent)
+			l.elapsed += idle
+			check(act(w))
+			l.elapsed += idle
+			maps.Copy(l.unspent, coins) // so that no coin gives the old copy away
+			sent := len(l.outcomes)
+			if err := act(old()); !errors.Is(err, wallet.ErrMaybePaid) && !errors.Is(err, wallet.ErrDoubtful) || len(l.outcomes) > sent {
+				t.Errorf("%s, after %v: the old copy has sent %d payments, and says %v", name, idle, len(l.outcomes)-sent, err)
+			}
+			check(w.Check(ctx, l))
+		}
+	}
+}
+
+func TestWhatAnOldCopySavesInAnOutageIsNeverSent(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	path := putBackAfterPaying(t, l)
+	onAnotherMachine()
+	w := open(t, path)
+	wantError(t, errorOf(w.Receive(ctx, ledgerAway{l}, l.give(w.Address(), 1, 7)[0])), "whether this wallet is an old copy")
+	wantErrorIs(t, errorOf(w.Pay(ctx, ledgerAway{l}, stranger, 5, wallet.WithKey("k"))), wallet.ErrPending)
+	check(w.Close())
+	w = open(t, path)
+	w.Resume(ctx, l)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+	check(w.Accept())
+	wantErrorIs(t, w.Resume(ctx, l), wallet.ErrPending)
+	l.elapsed = time.Hour
+	check(w.Resume(ctx, l))
+	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 5, wallet.WithKey("k"))), wallet.ErrMaybePaid)
+	wantSpendable(t, w, 100)
+}
+
+func TestAnAcceptedCopyTakesOverFromTheLaterOne(t *testing.T) {
+	for _, checks := range []bool{true, false} {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		w.keepBusy(t, l)
+		path := filepath.Join(t.TempDir(), "new")
+		heir := adopt(t, path, must(wallet.RestoreKeys(path, phrase, network, issuer, wallet.Options{})))
+		if check(w.Close()); checks {
+			wantErrorIs(t, heir.Check(ctx, l), wallet.ErrStale)
+		}
+		check(heir.Accept())
+		wantErrorIs(t, errorOf(heir.Receive(ctx, l, l.give(heir.Address(), 1, 7)[0])), wallet.ErrDoubtful)
+		check(heir.Check(ctx, l))
+		onAnotherMachine()
+		wantErrorIs(t, open(t, w.path).Check(ctx, l), wallet.ErrStale)
+	}
+}
+
+func TestAMarkThatWasLostHidesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		old, sales := w.snapshot(t), l.give(w.Address(), 2, 7)
+		l.before = away
+		must(w.Receive(t.Context(), l, sales[0]))
+		l.before = nil
+		must(w.Receive(t.Context(), l, sales[1]))
+		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sales[0])), wallet.ErrDoubtful)
+	})
+}
+
+func TestABusyStoreSendsFewMarksAndLeavesNoneOwing(t *testing.T) {
+	for _, closes := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			l, w := newLedger(), mirrored(t)
+			w.keepBusy(t, l)
+			old, sent := w.snapshot(t), len(l.outcomes)
+			if w.keepBusy(t, l); len(l.outcomes) > sent {
+				t.Errorf("it has sent %d marks after its first %d", len(l.outcomes)-sent, sent)
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			defer synctest.Wait()
+			defer stop()
+			if closes {
+				check(w.Close())
+			} else {
+				go w.store.Maintain(ctx, l, func(err error) { t.Error(err) })
+				time.Sleep(31 * time.Second)
+			}
+			wantErrorIs(t, old().Check(ctx, l), wallet.ErrStale)
+		})
+	}
+}
+
+// A copy that an earlier release has left must find a later release's marks.
+func TestMarksKeepTheirBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+		w.receiveAll(t, l, l.give(w.Address(), 1, 7))
+		if first := slices.Collect(maps.Keys(l.outcomes))[0]; first.ID(network).String() != "e656e6f2adec57e72eb122ceabe7e9bdd5da509ffb67faa94f14a8a6b3ccd526" {
+			t.Errorf("the first mark is %s", first.ID(network))
+		}
+	})
+}
