@@ -1,7 +1,7 @@
 // Makes one payment over HTTP/JSON. See README.md.
 import { createHash, randomBytes, randomUUID } from "node:crypto";
 import { closeSync, existsSync, fsyncSync, linkSync, openSync, readFileSync, realpathSync, unlinkSync, writeFileSync } from "node:fs";
-import { request } from "node:https";
+import { Agent, request } from "node:https";
 import { dirname } from "node:path";
 import { checkServerIdentity } from "node:tls";
 import { json } from "node:stream/consumers";
@@ -52,7 +52,8 @@ if (!dir) {
 }
 
 const credential = readFileSync(`${dir}/credentials/provider-default.pem`);
-const tls = { ca: readFileSync(`${dir}/ca.pem`), cert: credential, key: credential, checkServerIdentity: isValidator };
+const agent = new Agent({ keepAlive: true, maxCachedSessions: 0 }); // a resumed session shows no certificate
+const tls = { agent, ca: readFileSync(`${dir}/ca.pem`), cert: credential, key: credential, checkServerIdentity: isValidator };
 const validators = [...readFileSync(`${dir}/cluster.toml`, "utf8").matchAll(/host = "(.+?)".*api_port = (\d+)/g)];
 
 // Every node on a host has a certificate for that host, so check the role as well.
@@ -60,13 +61,16 @@ function isValidator(host, certificate) {
   return certificate.subject.OU === "validator" ? checkServerIdentity(host, certificate) : new Error(`${host} is not a validator`);
 }
 
-function post([, host, port], method, message) {
+// post returns a reply, with the site that the validator's certificate names.
+async function post([, host, port], method, message) {
   const path = `/kestrel.v1.ProviderService/${method}`;
   const options = { ...tls, host, port, path, method: "POST", headers: { "Content-Type": "application/json" }, signal: AbortSignal.timeout(2000) };
-  return new Promise((resolve, reject) => request(options, resolve).on("error", reject).end(JSON.stringify(message))).then(json);
+  const response = await new Promise((resolve, reject) => request(options, resolve).on("error", reject).end(JSON.stringify(message)));
+  const site = response.socket.getPeerCertificate().subject.CN.split("-").at(-1);
+  return { ...(await json(response)), site };
 }
 
-// call sends a message to one validator, and to all the others if that has given no reply that will do within 600 ms.
+// call sends a message to two validators, and to all the others if those have given no reply that will do within 600 ms.
 // Two sites can be gone, so one more copy would not be enough.
 async function call(method, message, willDo) {
   let last, done;
@@ -76,12 +80,21 @@ async function call(method, message, willDo) {
   };
   for (let i = 0; i < 8; i++) {
     const late = sleep(600);
-    const reply = await Promise.any(validators.map((validator, n) => (n === 0 ? ask(validator) : late.then(() => done || ask(validator))))).catch(() => {});
+    const reply = await Promise.any(validators.map((validator, n) => (n < 2 ? ask(validator) : late.then(() => done || ask(validator))))).catch(() => {});
     if (reply) return (done = reply);
     await sleep(Math.random() * Math.min(50 * 2 ** i, 2000));
   }
   console.error(`Not yet known: run this again. ${method} got no final answer; the last was ${JSON.stringify(last)}`);
   process.exit(3);
+}
+
+// finalAtTwoSites returns a test that passes a final answer once another site has given it too. One validator may be stolen.
+function finalAtTwoSites() {
+  const finals = [];
+  return (reply) => {
+    if (reply.answer && reply.answer !== "ANSWER_TRY_AGAIN") finals.push(reply);
+    return finals.some((other) => other.answer === reply.answer && other.site !== reply.site);
+  };
 }
 
 // agreedInfo returns a validator's terms, with the median of the validators' clocks. By one that is wrong, the payment would be
@@ -119,7 +132,7 @@ for (let attempt = 1; ; attempt++) {
   const file = `${realpathSync(keyFile)}.${coinName}.${attempt}.json`;
   const isNew = !existsSync(file);
   const saved = JSON.parse(await readOrCreate(file, async () => JSON.stringify(await sign(coin))));
-  const reply = await call("Submit", { payment: saved.payment }, (r) => r.answer && r.answer !== "ANSWER_TRY_AGAIN");
+  const reply = await call("Submit", { payment: saved.payment }, finalAtTwoSites());
   const confirmed = reply.answer === "ANSWER_CONFIRMED";
   if (!confirmed && !isNew) continue;
   if (confirmed && saved.payee !== payee) {
