@@ -93,3 +93,7 @@ func TestAListsKeyIsNotSaidToHaveNoPayment(t *testing.T) {
 	must(w.PayList(t.Context(), l, linesOf(10), wallet.WithKey("list")))
 	wantErrorIs(t, errorOf(w.PaymentFor("list")), wallet.ErrConflict)
 }
+
+func TestAForgottenListIsNotSaidToHavePaidNoLine(t *testing.T) {
+	wantErrorIs(t, errorOf(fromPhrase(t, newLedger()).ListProgress("list")), wallet.ErrMaybePaid)
+}

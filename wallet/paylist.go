@@ -424,9 +424,16 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 	return refusal
 }
 
-// ListProgress returns how many lines of the list with a key are confirmed.
+// ListProgress returns how many lines of the list with a key are confirmed. A wallet that may have forgotten the list gives [ErrMaybePaid].
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
-	payments, err := list(w, func(a account) []saved { return a.paymentsOfList(normalName(key)) })
+	var forgotten bool
+	payments, err := list(w, func(a account) []saved {
+		forgotten = callerKey{Name: normalName(key)}.isNew(a) && a.mayLackAnything()
+		return a.paymentsOfList(normalName(key))
+	})
+	if forgotten {
+		return 0, cmp.Or(err, errLostHistory)
+	}
 	for _, s := range payments {
 		if s.confirmed() {
 			paid += len(s.References)
