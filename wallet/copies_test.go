@@ -104,3 +104,13 @@ func TestAPhraseThatAnEditorSavedRestores(t *testing.T) {
 	check(os.Remove(path))
 	wantBalance(t, l, adopt(t, path, must(wallet.Restore(path, "\ufeff"+phrase+"\r\n", wallet.Options{}))), 7)
 }
+
+func TestARestoreSetsNoPassphraseWhileThePhraseLiesOpen(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "w")
+	check(errors.Join(must(wallet.OpenOrCreate(path, network, issuer)).Close(), os.Remove(path)))
+	words, locked := string(must(os.ReadFile(path+".phrase"))), wallet.Options{Passphrase: "secret"}
+	wantError(t, errorOf(wallet.Restore(path, words, locked)), "w.phrase holds the recovery phrase")
+	if check(os.Remove(path + ".phrase")); !t.Failed() {
+		check(must(wallet.Restore(path, words, locked)).Close())
+	}
+}

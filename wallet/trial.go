@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -33,22 +34,19 @@ const phraseSuffix = ".phrase"
 
 func phraseFileOf(store string) string { return store + phraseSuffix }
 
-// openPhraseFile returns the file in which [OpenOrCreate] left the phrase of a store that has no passphrase yet, or "".
+// checkPhraseIsHidden fails if some directory has the file in which [OpenOrCreate] left a seed's phrase.
 // It goes by the contents, since the store may have been renamed or moved.
-func (s *Store) openPhraseFile() string {
-	if _, err := unlock(s.db.Header(), ""); err != nil {
-		return ""
-	}
-	for _, dir := range slices.Compact(s.db.Dirs()) {
+func (s seed) checkPhraseIsHidden(dirs ...string) error {
+	for _, dir := range slices.Compact(dirs) {
 		names, _ := fs.Glob(os.DirFS(dir), "*"+phraseSuffix)
 		for _, name := range names {
 			text, _ := os.ReadFile(filepath.Join(dir, name))
-			if seed, _ := seedOf(string(text)); bytes.Equal(seed, s.seed) {
-				return filepath.Join(dir, name)
+			if seed, _ := seedOf(string(text)); bytes.Equal(seed, s) {
+				return fmt.Errorf("%s holds the recovery phrase, which no passphrase protects: write it down, remove that file, and try again", filepath.Join(dir, name))
 			}
 		}
 	}
-	return ""
+	return nil
 }
 
 func restoreOrCreate(path string, network money.Network, issuer money.Owner) (*Store, error) {
