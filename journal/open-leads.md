@@ -30,8 +30,6 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Clients
 
-- A stuck payment or order holds up each round of `Maintain` for 30 s, for all owners.
-- The commands that write claims and lists' outcomes do not sync their directory.
 - After a restore, a phone's coin that was spent elsewhere may be called lost.
 - `AWS_SESSION_TOKEN` is read only once, and nothing ends an open connection when its certificate expires.
 

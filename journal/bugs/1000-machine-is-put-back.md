@@ -1,0 +1,33 @@
+# 1000. A wallet whose whole machine is put back pays and sells twice
+
+Mended, but for the cases below. 2027-01-09. Listed as K2 and K17, by a review of the known issues. It is also the rest of [846](846-mirror-returns.md).
+
+## How it showed
+
+On a real cluster, the wallets' files and the cache directory were put back. `wallet pay` paid a key again, and `wallet receive` took a receipt again. Both exited with 0.
+
+## Cause
+
+Everything that could show an old copy was on the machine that went back.
+
+## Fix
+
+The store leaves [marks](../wallet-marks.md) at the cluster, and looks for a later copy's before it acts. That entry has what is left, and why:
+
+- a busy store that is copied and then lost between two marks, which are 30 s apart;
+- a last mark that is over 35 days old, pruned, or lost in a restore of the cluster;
+- a later copy that sent no mark, since it had no mirror or was of an earlier release;
+- a command that only reads, such as `refunds`, before any that asks the cluster.
+
+## Tests
+
+`TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain`, `TestTwoMirrorsOnTwoMachinesDoNotBothSell`, and the rest of `wallet/fence_test.go`.
+`TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice` and `TestAnOldCopyListsNoPaidRefundAsOwed` show what is left, and fail.
+
+## Cost
+
+A quiet store's sale or payment waits for three or four more answers from the cluster, and one more commit. The entry has the rest.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,28 @@
+# 1001. An old copy of a wallet honours a revoked token
+
+Mended, within the limits of [1000](1000-machine-is-put-back.md). 2027-01-09. Listed as K39, by a review of the known issues.
+
+## How it showed
+
+A token was revoked, and the service's machine was put back. The token got 200.
+
+## Cause
+
+The revocation was only in the wallet's files.
+
+## Fix
+
+Each revocation has [a mark](../wallet-marks.md) that names its token. The service looks for marks before it admits its first call, and revokes just those tokens.
+A revocation that is made with no service running is marked when one next runs. If the machine goes back before that, nothing outside it ever knew.
+
+## Tests
+
+`TestAMachineThatIsPutBackHonoursNoRevokedToken`.
+
+## Cost
+
+A service that starts in an outage answers 503, even for balances and metrics, until two sites have answered it.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,28 @@
+# 1004. A program's edited copy of an unfinished list pays again
+
+Mended in part. 2027-01-09. It was left by the fix of [802](802-two-lists-pay-one-line.md).
+
+## How it showed
+
+`PayList` was given an unfinished list with one line changed, under a new key. It paid every line again.
+
+## Cause
+
+Without `knownAs`, only identical lists were compared, since a bank's lists may share a line by chance.
+
+## Fix
+
+Two lists are compared if over half of the shorter one's lines are in the other. A copy that shares fewer is taken for another list.
+So is a copy of a finished list, which is the same input as next month's.
+
+## Tests
+
+`TestAProgramsEditedCopyOfAnUnfinishedListIsRefused`.
+
+## Cost
+
+A program cannot have two lists unfinished that are mostly the same, such as two that share a list's only line. It can give the lines different references.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,27 @@
+# 1010. A wallet shows things without its passphrase
+
+Mended in part. 2027-01-09. Listed as K55, by a review of the known issues.
+
+## How it showed
+
+`wallet restore` set a passphrase while a `.phrase` file beside the store gave all its keys. The keys of a store's rows also show names, addresses, amounts and references.
+
+## Cause
+
+Only a change of passphrase had the check of [286](286-a-passphrase-beside-the-open-phrase.md). Rows are found by ranges of their keys.
+
+## Fix
+
+Every new store that gets a passphrase has that check. The rows' keys are as they were: hashing them needs a new version of the store, and a salvage reads owners' names from them. That has not been tried.
+
+## Tests
+
+`TestARestoreSetsNoPassphraseWhileThePhraseLiesOpen`. `TestAStoreHidesItsOwnersNames` shows what is left, and fails.
+
+## Cost
+
+Such a restore is refused until the file is moved away.
+
+## Attack
+
+Nobody has attacked the fix yet.

@@ -1,0 +1,20 @@
+# 1011. A forgotten key that is dated afresh pays again
+
+Open. 2027-01-09. Listed as K16, by a review of the known issues.
+
+## How it shows
+
+After `accept`, a caller sends the present time as `keyMade` with the repeat of a key that the wallet has lost.
+
+## Cause
+
+That call has the same bytes as one with a new key, and the store is the same in both cases.
+
+## Why it is open
+
+Only a record outside the machine, which names the key, could tell them apart. A mark for each key would double the cluster's payments.
+Each new key would also need a question for every step of the lost time, for ever: 576 for each day lost. Refusing keys whose date is near the present would refuse every honest new one.
+
+## Tests
+
+`TestAForgottenKeyThatIsDatedAfreshPaysNoMore` fails.
