@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/provider/paylist"
 	"kestrel.example/kestrel/money"
@@ -216,12 +217,5 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(temp.Name(), path); err != nil {
-		return err
-	}
-	parent, err := os.Open(dir + ".")
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.Rename(temp.Name(), path)
 }

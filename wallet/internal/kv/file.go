@@ -13,6 +13,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"kestrel.example/kestrel/internal/base/durable"
 )
 
 // ErrDamaged means that a file does not hold what was written to it.
@@ -164,7 +166,7 @@ func (f *file) prepare() error {
 	pages, err := f.pages()
 	f.commits = pages.commits
 	// A process that was killed may have left a commit that can be read but is not yet safe.
-	err = errors.Join(err, f.Sync(), checkPrivate(f.path), SyncDir(filepath.Dir(f.path)))
+	err = errors.Join(err, f.Sync(), checkPrivate(f.path), durable.SyncDir(filepath.Dir(f.path)))
 	if err != nil {
 		f.Close()
 	}
@@ -177,18 +179,6 @@ func checkPrivate(path string) error {
 		return fmt.Errorf("others can read %s: run chmod 600 on it", path)
 	}
 	return err
-}
-
-// SyncDir makes the names in a directory survive a power cut.
-func SyncDir(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it cannot sync a directory
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // WriteFile writes a private file, in place of any that is there. It leaves
@@ -212,7 +202,7 @@ func writeFileFor(store, path string, content []byte) error {
 	if err := os.Rename(temp.Name(), path); err != nil {
 		return err
 	}
-	return SyncDir(dir)
+	return durable.SyncDir(dir)
 }
 
 func (f *file) damage(cause any) error {

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	bolt "go.etcd.io/bbolt"
+
+	"kestrel.example/kestrel/internal/base/durable"
 )
 
 // ErrMended means that a file was found damaged, and is whole again. It is an error so that nobody misses a failing disk.
@@ -71,7 +73,7 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 		err = errors.Join(writeFileFor(path, aside, content), db.store.Close())
 	}
 	if err == nil {
-		err = errors.Join(os.Rename(next, path), SyncDir(filepath.Dir(path)))
+		err = errors.Join(os.Rename(next, path), durable.SyncDir(filepath.Dir(path)))
 	}
 	if err != nil {
 		return err
