@@ -280,6 +280,9 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster) (err error) {
 	if !s.owesMark() { // the call before has sent one for both
 		return nil
 	}
+	if err := s.db.Err(); err != nil { // the row in memory may then have a number that was never saved
+		return err
+	}
 	if time.Since(s.fence.lookEnded) > lookLasts { // or the new number could hide another copy's marks
 		if err := s.look(ctx, c); err != nil {
 			return err
