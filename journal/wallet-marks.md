@@ -46,4 +46,5 @@ With one number for all time, a mark that expired unsent, or that a restore lost
 - After an idle month the first look takes 90 s at a limit of 1,000 a second. It saves its progress, and stops at 35 days.
 - A store that has just been opened needs two sites, even with `--one-site-up-to`, and whichever coordinators its questions fall to.
 - Marks show as rejected payments in the operator's metrics.
+- The new row moved the store's pages, and a test of salvage then showed [an older loss](bugs/1015-one-page-loses-change.md).
 - The store has one new row. No node changes, and no level is needed.

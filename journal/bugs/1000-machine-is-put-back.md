@@ -28,6 +28,10 @@ The store leaves [marks](../wallet-marks.md) at the cluster, and looks for a lat
 
 A quiet store's sale or payment waits for three or four more answers from the cluster, and one more commit. The entry has the rest.
 
+## A failed attempt
+
+`Close` at first sent an owed mark even after a failed write. Its number had not been saved, so the store then took itself for an old copy. `TestAKeyPaysOnceWhicheverWriteFails` showed that.
+
 ## Attack
 
 Nobody has attacked the fix yet.

@@ -155,6 +155,14 @@ type edit struct {
 	value, sealed []byte
 }
 
+func (e edit) applyTo(bucket *bolt.Bucket) {
+	if e.sealed == nil {
+		must(0, bucket.Delete([]byte(e.key)))
+	} else {
+		must(0, bucket.Put([]byte(e.key), e.sealed))
+	}
+}
+
 // A rewrite is the edits of one section, and then the sections that replace it.
 type rewrite struct {
 	span
@@ -176,10 +184,10 @@ func (db *DB) sweep(inner *bolt.Tx, most int) error {
 	}
 	t.data.FillPercent = dataFill
 	for _, e := range edits {
-		if e.sealed == nil {
-			must(0, t.data.Delete([]byte(e.key)))
-		} else {
-			must(0, t.data.Put([]byte(e.key), e.sealed))
+		if e.applyTo(t.data); e.key[0] == Precious {
+			spares := must(inner.CreateBucketIfNotExists(spareBucket))
+			spares.FillPercent = dataFill
+			e.applyTo(spares) // which only [Salvage] reads, so that no one lost page loses the row
 		}
 	}
 	db.nextRoot = t.saveRoot(db.state.Tree, t.rebuild(db.state.Tree, root, edits, &rewrites))
