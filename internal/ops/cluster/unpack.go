@@ -25,7 +25,7 @@ var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"
 const awaitedName = "awaited.txt"
 
 // bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
-var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, archiveName, "data/" + directory.FirstName, "data/" + FoundingMarker, credentialName}
+var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, archiveName, writtenName, "data/" + directory.FirstName, "data/" + FoundingMarker, credentialName}
 
 // bundledBlobs matches the files of a restored replica's first checkpoint, which are installed before those.
 const bundledBlobs = "data/*" + storage.BlobSuffix
@@ -145,8 +145,28 @@ func (u *Unpacking) addNode(name string) error {
 	if err != nil {
 		return err
 	}
+	for _, file := range []string{filepath.Join("nodes", name, credentialName), trustName, FileName, checkersName} {
+		if !isNew && cameFrom(home, source) && u.replaces(file) {
+			return fmt.Errorf("%s is in the first bundle of %s, which is installed, and would replace this host's %s: remove every copy of the bundle. "+
+				"If a later command has written into it, then run that again", filepath.Join(u.from, file), name, file)
+		}
+	}
 	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, HadCredential: bytes.Equal(held, brought), generation: credential.Generation})
 	return nil
+}
+
+// cameFrom reports whether a node that is installed has had a first bundle before. Only one ever has a replica's [FoundingMarker].
+func cameFrom(home, source string) bool {
+	held, _ := os.ReadFile(filepath.Join(home, writtenName))
+	brought, err := os.ReadFile(filepath.Join(source, writtenName))
+	return err == nil && bytes.Equal(held, brought) || exists(filepath.Join(source, "data", FoundingMarker))
+}
+
+// replaces reports whether the bundle and the host have different files of one name.
+func (u *Unpacking) replaces(name string) bool {
+	held, heldErr := os.ReadFile(filepath.Join(u.dir, name))
+	brought, err := os.ReadFile(filepath.Join(u.from, name))
+	return cmp.Or(heldErr, err) == nil && !bytes.Equal(held, brought)
 }
 
 // ownFile returns a file in a node's directory that did not come from its first bundle, or "" if there is none or the bundle only renews it.
