@@ -231,6 +231,9 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, maybePaid(err)
 	}
 	if !o.dryRun {
+		if err := w.lookBeforePaying(ctx, c, key.isNew); err != nil {
+			return nil, maybePaid(err)
+		}
 		if o.knownAs != "" && !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			if results, err := w.PayList(ctx, c, payees, append(slices.Clip(options), DryRun())...); errors.Is(err, errUnfinishedList) {
 				return results, err
@@ -425,8 +428,7 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
 	var forgotten bool
 	payments, err := list(w, func(a account) []saved {
-		_, used := a.keyRow(normalName(key))
-		forgotten = !used && a.mayLackAnything()
+		forgotten = callerKey{Name: normalName(key)}.isNew(a) && a.mayLackAnything()
 		return a.paymentsOfList(normalName(key))
 	})
 	if forgotten {
