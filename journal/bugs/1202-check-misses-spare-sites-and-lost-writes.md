@@ -18,4 +18,4 @@ The plan `unsynced` keeps each site's replicas on an ext4 image. It pauses the n
 Each cut must lose a byte that the check wrote and did not sync. `TestADriveLosesOnlyWhatWasNotSynced` tests the image.
 
 With `--small --rate 60 --seed 1`, Kestrel kept every rule through four such cuts, but for waits of up to three seconds on a machine whose load was over 200.
-A build whose log skips its fsync failed the same run. Nobody else has attacked either change.
+A build whose log skips its fsync failed the same run, since its groups never settled again. Nobody else has attacked either change.
