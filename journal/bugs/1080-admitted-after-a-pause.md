@@ -1,6 +1,6 @@
 # 1080. A paused coordinator confirms payments long after their expiry
 
-Mended. 2027-01-09.
+Mended, but for short pauses beside slow links. 2027-01-09.
 
 ## How it showed
 
@@ -24,3 +24,6 @@ After a pause, payments wait for one more exchange of heartbeats. They also wait
 ## Attack
 
 The tester's script holds: all 100 late captures expired. A host whose monotonic clock stands still during the pause, as some suspended machines' do, was not tried.
+
+A second tester made the links slow, mended them, and then paused the coordinators for 4.5 s. Captures that were 4 s late were confirmed, in three runs of three, since the slack takes a minute to fade.
+That is open, and `TestAPauseSoonAfterSlowLinksHidesNoTime` shows it. The cure is to give no slack to a heartbeat that may be from before our own last pause. It would cost a round trip on slow links, and was not built.
