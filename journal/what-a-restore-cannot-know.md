@@ -24,7 +24,7 @@ The lead of one window opens time locks early, which `TestNoTimeLockOpensEarlyAf
 
 | option | cost |
 |---|---|
-| `fetch` waits until the window has passed. | Five more minutes without any payment. A merchant cannot capture meanwhile either, so a deadline in those minutes is still missed. |
+| `fetch`, or the new cluster, waits until the window has passed. | Five more minutes without any payment. A merchant cannot capture meanwhile either, so a deadline in those minutes is still missed. |
 | Validators hold back payments that use a time lock, until their hosts' clocks reach it. | Validators read no clock today. A merchant's time to capture still ends early. |
 
-[With complete logs](bugs/1046-complete-logs-need-no-clock.md) no clock is used.
+Taking the time from complete logs [was built, and undone](bugs/1046-build-is-dated-ahead.md).

@@ -31,3 +31,5 @@ Bundles that are used twice within their first day, which `TestFreshBundlesThatA
 A tester found that `refound-map` dated its bundles too, so in a rolling upgrade the older hosts refused them. Those have no date now: `TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain`.
 
 The tester also installed a fifth site late, after the fourth was lost. It waited for ever beside three voters. Three that vote now suffice: `TestALateSiteJoinsThreeThatVoteThoughTheFourthIsLost`.
+
+Both mends held when the tester ran them again, as did the manual's remedy with `--from-build`. While old bundles wait for a fifth site, only the nodes' logs say why: the status asks for three sites.

@@ -27,8 +27,8 @@ The first answer after a silence takes one more question, and up to a second lon
 - A client forgets at a restart, which `TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation` shows. So single commands are not guarded, nor is a client that never asks two sites.
 - Payments that were sent before the check can settle in the wrong ledger, and the client goes on repeating them.
 - If the check has no verdict within a second, answers pass until it has.
-- It covers one payment, and so one coordinator. Validators check nothing.
+- It covers only the payment with the latest expiry, which need not be the last confirmed, and so one coordinator. Validators check nothing.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+On real processes, a tester's client stopped at a second founding. It raised no false alarm when two sites or all were killed, or after a restore that lost its payments.

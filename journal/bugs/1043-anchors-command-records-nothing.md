@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester read the change and ran the script, and found nothing.

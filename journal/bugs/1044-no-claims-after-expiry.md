@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A tester wrote claims and restored after expiry on real processes. None of 3,869 payments changed.

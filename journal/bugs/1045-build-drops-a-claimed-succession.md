@@ -28,4 +28,4 @@ A succession that nobody claims: see [what a restore cannot know](../what-a-rest
 
 ## Attack
 
-Nobody has attacked the fix yet.
+On real processes, a tester claimed a succession that no issuer had signed. It did not stop the build.

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,9 @@ import (
 
 // draftFolder is where a bundle's nodes are written. Each moves into the bundle once it is whole.
 const draftFolder = ".fetching"
+
+// clockSlack is how far the clock may have been set back between a build and its first fetch.
+const clockSlack = time.Minute
 
 // A Delivery says which bundles to write.
 type Delivery struct {
@@ -82,6 +86,10 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 		return "", nil, err
 	}
 	if fate != fetched { // after which it cannot be replaced, though another host's files may have been pruned
+		if time.Until(f.At) > clockSlack {
+			return "", nil, fmt.Errorf("the build is dated %s, and this machine's clock says only %s. Set it right. If it is right, build again, or the new cluster's time would be ahead",
+				instant(f.At.Unix()), instant(time.Now().Unix()))
+		}
 		if err := d.Store.CheckPresent(ctx, slices.Concat(slices.Collect(maps.Values(f.Groups))...)); err != nil {
 			return "", nil, fmt.Errorf("the build is not whole, so build again: %w", err)
 		}

@@ -3,9 +3,10 @@ package restore_test
 import (
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
-	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/restore"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -31,13 +32,17 @@ func TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed(t *testing.T) {
 	}
 }
 
-func TestWithTheCoordinatorsWholeLogsNoClockSetsTheNewClustersTime(t *testing.T) {
-	s := newStory(t).audit()
-	s.complete, s.Now = []backup.Group{home}, s.Now.AddDate(1, 0, 0)
-	halfKnown := s.transfer(1, s.coinAt(0)).admitted().prepared(0).claimed()
-	r := s.restore()
-	if r.wantStanding(halfKnown); r.LogTime != s.time+s.Machines.Limits.WindowSeconds+1 {
-		t.Errorf("the new cluster starts %d s after the old one ended", r.LogTime-s.time)
+func TestABuildWhoseClockWasAheadIsNotFetched(t *testing.T) {
+	d := newDesk(t).base()
+	inAYear := time.Now().AddDate(1, 0, 0)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(inAYear))
+		must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	})
+	name, _, err := d.afresh().Fetch(t.Context(), d.delivery("early"))
+	if wantError[string](t, "build again")(name, err); err != nil {
+		must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+		d.fetch("bundle")
 	}
 }
 

@@ -133,11 +133,7 @@ func (w *Ledger) Work(ctx context.Context) error {
 				w.Now.UTC().Format(time.RFC3339), time.Unix(reached, 0).UTC().Format(time.RFC3339))
 		}
 		h.Learn(w.placement.Handovers)
-		reached := h.end.time
-		if !h.log.Complete { // it may have run on until now
-			reached = max(reached, now+h.end.lead)
-		}
-		w.Report.LogTime = max(w.Report.LogTime, reached+w.Machines.Limits.WindowSeconds+1)
+		w.Report.LogTime = max(w.Report.LogTime, max(now+h.end.lead, h.end.time)+w.Machines.Limits.WindowSeconds+1)
 		for _, tag := range h.end.between {
 			w.admitted[tag] = true
 		}
