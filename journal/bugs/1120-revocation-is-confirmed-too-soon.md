@@ -27,5 +27,7 @@ The command opens a connection to each node. It takes a few more round trips, an
 
 ## Attack
 
-A second tester made nodes' directories read-only. The command named those nodes and pointed to the status, which was healthy. With three such sites, its error named none.
+A second tester revoked with two sites paused or killed. Each revocation outlived a kill of every node, and the loss of two sites and the map.
+That tester also made nodes' directories read-only. The command named those nodes and pointed to the status, which was healthy. With three such sites, its error named none.
 The error now names them, and so does the status (`TestANodeReportsThatItCannotSaveTheMapUntilItCan`). A save that hangs is still named only by the command.
+`authority finish` does not use this wait. It has its own, for every node that answered and is not excused to save a newly signed copy, which need not be the last.

@@ -30,4 +30,4 @@ A cluster now stops when its authority expires, and not at its next reconnection
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester let an authority expire under load. Payments stopped, and none of 3,925 had changed once it was replaced. A waiting audit ended at its revocation, and a waiting payment ended as unknown, and was paid once.

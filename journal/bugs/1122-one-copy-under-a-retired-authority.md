@@ -27,4 +27,4 @@ An operator may have to read one file.
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester founded the map from three honest sites under a retired authority. That tester did not try a copy that only one site has.

@@ -24,4 +24,4 @@ A bookmark does not outlast a restart of the console.
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester tried six paths without the secret, and each was refused.

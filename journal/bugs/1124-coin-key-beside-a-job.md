@@ -24,4 +24,4 @@ The job must end first, or be called off.
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester read the fix and ran the script, and found nothing.

@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester read the fix and ran the script, and found nothing.

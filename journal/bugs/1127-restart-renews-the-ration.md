@@ -27,4 +27,4 @@ One small synced write a second while extra outputs are being made. A validator 
 
 ## Attack
 
-Nobody else has attacked the fix yet.
+A second tester killed all validators again and again, and the use was kept. A file that held only `null` did no harm.
