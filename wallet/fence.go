@@ -43,6 +43,8 @@ type fenceRow struct {
 	Next markPlace `json:"next"`
 	// Revoked has the hash of each revoked token for which the cluster has no mark yet.
 	Revoked [][]byte `json:"revoked,omitempty"`
+	// Owed says that a call has ended with no mark after its change.
+	Owed bool `json:"owed,omitempty"`
 	// Unchecked says that a payment may have been saved before a look, as in an outage.
 	// Held has those that were pending if the look then showed an old copy. They are never sent.
 	Unchecked bool        `json:"unchecked,omitempty"`
@@ -183,7 +185,7 @@ func (s *Store) look(ctx context.Context, c Cluster) error {
 		if err != nil {
 			return err
 		}
-		if len(seen.expiries) > 0 || !seen.isLast || s.fence.row.Load().Unchecked {
+		if seen.next != from || s.fence.row.Load().Unchecked {
 			if err := s.record(ctx, m, seen); err != nil {
 				return err
 			}
@@ -237,6 +239,7 @@ func (s *Store) record(ctx context.Context, m marks, seen sighting) error {
 
 func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 	s.fence.owed.Store(false)
+	row.Owed = false
 	for _, name := range ownersIn(tx) {
 		a := s.account(tx, name)
 		if o, _ := a.owner(); !o.Undated && a.mayPay() == nil { // one that is undated has been accepted, and doubts all up to now
@@ -251,7 +254,7 @@ func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 // markChange follows the commit of what must not happen twice. A stale wallet does no such thing, and must not make the latest copy stale.
 func (w *Wallet) markChange(ctx context.Context, c Cluster) {
 	s := w.store
-	if !s.fenced || s.fence.owed.Load() && s.fence.marks.Tokens() < 1 || w.view(account.mayPay) != nil {
+	if !s.fenced || s.fence.owed.Load() && s.fence.row.Load().Owed && s.fence.marks.Tokens() < 1 || w.view(account.mayPay) != nil {
 		return
 	}
 	ctx, cancel := briefly(ctx)
@@ -260,10 +263,18 @@ func (w *Wallet) markChange(ctx context.Context, c Cluster) {
 		s.fence.cluster.Store(new(c))
 		s.inFencesTurn(ctx, c, s.sendMarks)
 	}
+	if s.fence.owed.Load() && !s.fence.row.Load().Owed {
+		s.changeFence(func(row *fenceRow) { row.Owed = true })
+	}
 }
 
+// owesMark does not go by a stale store's row, since a later copy has sent what that asks for.
 func (s *Store) owesMark() bool {
-	return s.fenced && (s.fence.owed.Load() || len(s.fence.row.Load().Revoked) > 0)
+	if row := s.fence.row.Load(); !s.fenced || !row.Owed && len(row.Revoked) == 0 {
+		return s.fence.owed.Load()
+	}
+	w, err := s.Wallet(DefaultOwner)
+	return s.fence.owed.Load() || err == nil && w.view(account.mayPay) == nil
 }
 
 // markNow sends any mark that is owed, however many the store has sent.
@@ -304,7 +315,7 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster) (err error) {
 	defer func() { s.fence.owed.CompareAndSwap(false, err != nil) }()
 	var revoked [][]byte
 	next := markPlace{at.Expiry, at.Number + 1}
-	if err := s.changeFence(func(row *fenceRow) { row.Next, revoked = next, row.Revoked }); err != nil {
+	if err := s.changeFence(func(row *fenceRow) { row.Next, row.Owed, revoked = next, false, row.Revoked }); err != nil {
 		return err
 	}
 	for _, hash := range revoked { // first, since a copy asks about them once it has found the numbered mark
@@ -321,17 +332,20 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster) (err error) {
 	return s.changeFence(func(row *fenceRow) { row.Revoked = row.Revoked[len(revoked):] })
 }
 
-// keepMarking finishes a first look that is too long for any one call, and then sends the marks that calls have left owing.
+// keepMarking finishes a first look that is too long for any one call, looks again before the next would be long, and sends the marks that calls have left owing.
 func (s *Store) keepMarking(ctx context.Context, c Cluster, report func(error)) {
 	defer s.markNow(context.WithoutCancel(ctx), c)
-	for s.fenced && sleep.For(ctx, maintainInterval) {
-		limited, cancel := context.WithTimeout(ctx, maintainTimeout)
-		err := s.LookForLaterCopy(limited, c)
-		if cancel(); err == nil && s.owesMark() && s.fence.marks.Allow() {
-			limited, cancel = briefly(ctx)
-			err = s.inFencesTurn(limited, c, s.sendMarks)
-			cancel()
+	within := func(limit time.Duration, do func(context.Context, Cluster) error) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		report(s.inFencesTurn(ctx, c, do))
+	}
+	for looked := time.Now(); s.fenced && sleep.For(ctx, maintainInterval); {
+		if !s.fence.checked.Load() || time.Since(looked) > max(c.Info().AdmissionWindow, markInterval) {
+			within(maintainTimeout, s.look)
+			looked = time.Now()
+		} else if s.owesMark() && s.fence.marks.Allow() {
+			within(markPatience, s.sendMarks)
 		}
-		report(err)
 	}
 }

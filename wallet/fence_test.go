@@ -213,3 +213,52 @@ func TestMarksKeepTheirBytes(t *testing.T) {
 		}
 	})
 }
+
+func (w testWallet) maintainFor(t *testing.T, c wallet.Cluster, length time.Duration) {
+	ctx, stop := context.WithTimeout(t.Context(), length)
+	defer stop()
+	w.store.Maintain(ctx, c, func(err error) { t.Error(err) })
+}
+
+func TestAnOldCopysRevocationDoesNotMakeTheLatestStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		must(w.store.Grant(wallet.Caller{Name: "thief", Role: wallet.RolePay, CallsPerSecond: 1}))
+		check(w.store.Revoke("thief"))
+		old := w.snapshot(t)
+		w.maintainFor(t, l, time.Second)
+		old().maintainFor(t, l, time.Second)
+		wantErrorIs(t, w.Check(t.Context(), l), nil)
+	})
+}
+
+func TestAMarkThatIsOwedIsSentAfterACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		old := w.snapshot(t)
+		w.keepBusy(t, l)
+		w.snapshot(t)().maintainFor(t, l, time.Second)
+		wantErrorIs(t, old().Check(t.Context(), l), wallet.ErrStale)
+	})
+}
+
+// A ledgerLimited answers only a few questions at a time, as under a low rate limit.
+type ledgerLimited struct{ *ledger }
+
+func (l ledgerLimited) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if len(refs) > 40 {
+		return nil, errLost
+	}
+	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func TestAnIdleServiceStillSendsMarksUnderALowLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.maintainFor(t, ledgerLimited{l}, 2*time.Hour)
+		old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+		must(w.Receive(t.Context(), ledgerLimited{l}, sale))
+		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	})
+}

@@ -115,9 +115,9 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 		count := slices.IndexFunc(append(found, api.Reason_REASON_UNDECIDED), func(r api.Reason) bool { return !isMarked(r) })
 		seen.next.Number, more = seen.next.Number+uint64(count), count == atOnce
 	}
-	// The next stretch overlaps this one by more than a window, in which marks may yet arrive.
+	// The next stretch overlaps this one by more than a window, in which marks may yet arrive. Moving on costs a commit, which a short stretch is not worth.
 	const overlap = 8
-	if !seen.isLast && asked[len(asked)-overlap].Expiry > seen.next.Expiry {
+	if len(asked) > 3*overlap && asked[len(asked)-overlap].Expiry > seen.next.Expiry {
 		seen.next = asked[len(asked)-overlap]
 	}
 	return seen, err

@@ -34,4 +34,8 @@ A quiet store's sale or payment waits for three or four more answers from the cl
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader found three faults, which are mended:
+
+- A stale copy sent the mark for an old revocation, and so made the latest copy stale (`TestAnOldCopysRevocationDoesNotMakeTheLatestStale`).
+- A crash forgot that a mark was owed (`TestAMarkThatIsOwedIsSentAfterACrash`).
+- Under a low limit, a service that had idled for hours could not finish a look in time, and sent no more marks (`TestAnIdleServiceStillSendsMarksUnderALowLimit`).

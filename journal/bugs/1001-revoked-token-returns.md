@@ -21,8 +21,9 @@ A revocation that is made with no service running is marked when one next runs. 
 
 ## Cost
 
-A service that starts in an outage answers 503, even for balances and metrics, until two sites have answered it.
+A service that starts in an outage answers 503 to calls that change anything, until two sites have answered it. Others wait 3 s.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader saw that `Claims`, which is promised to need no cluster, was refused too. Calls that only read now go ahead, so a revoked token can read an old copy until its look has ended.
+`TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims` shows it.

@@ -3,9 +3,9 @@ package service
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -46,7 +46,7 @@ func TestAMachineThatIsPutBackHonoursNoRevokedToken(t *testing.T) {
 		return must(wallet.OpenOrCreate(filepath.Join(machine, "w"), money.Network{}, payee))
 	}
 	w := open()
-	statuses := map[string]int{grant(w, "kept", wallet.RoleWatch, 100): 200, grant(w, "stolen", wallet.RoleWatch, 100): 401}
+	statuses := map[string]int{grant(w, "kept", wallet.RolePay, 100): 200, grant(w, "stolen", wallet.RolePay, 100): 401}
 	serve := func(w *wallet.Wallet) {
 		defer w.Close()
 		var running sync.WaitGroup
@@ -58,11 +58,9 @@ func TestAMachineThatIsPutBackHonoursNoRevokedToken(t *testing.T) {
 			Run(ctx, listener, Options{Store: w.Store(), Cluster: cluster, Log: slog.New(slog.DiscardHandler)})
 		})
 		for token, want := range statuses {
-			request := must(http.NewRequest(http.MethodGet, "http://"+listener.Addr().String()+"/metrics", nil))
-			request.Header.Set("Authorization", "Bearer "+token)
-			response := must(http.DefaultClient.Do(request))
-			if response.Body.Close(); response.StatusCode != want {
-				t.Errorf("a token got %d, not %d", response.StatusCode, want)
+			b := bank{w, listener.Addr().String(), token}
+			if status, said := b.post("AddOwners", "application/json", strings.NewReader(`{"names": ["ann"]}`)); status != want {
+				t.Errorf("a token got %d, not %d: %s", status, want, said)
 			}
 		}
 	}
@@ -76,4 +74,30 @@ func TestAMachineThatIsPutBackHonoursNoRevokedToken(t *testing.T) {
 		must(0, os.Chmod(file, 0o600))
 	}
 	serve(open())
+}
+
+// gone is a cluster that answers no question about a payment.
+type gone struct{ obliging }
+
+func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
+	return nil, os.ErrDeadlineExceeded
+}
+
+func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	w, listener := must(wallet.OpenOrCreate(filepath.Join(must(os.MkdirTemp("", "m")), "w"), money.Network{}, payee)), must(Listen("127.0.0.1:0", false))
+	var running sync.WaitGroup
+	running.Go(func() {
+		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: gone{}, Log: slog.New(slog.DiscardHandler)})
+	})
+	t.Cleanup(func() { running.Wait(); w.Close(); os.RemoveAll(filepath.Dir(w.Store().Mirror())) })
+	b := bank{w, listener.Addr().String(), grant(w, "core", wallet.RolePay, 100)}
+	for _, call := range []struct {
+		name, body string
+		want       int
+	}{{"Claims", `{"since": "2027-01-01T00:00:00Z"}`, 200}, {"GetOwner", `{"owner": "default"}`, 200}, {"AddOwners", `{"names": ["ann"]}`, 503}} {
+		if status, said := b.post(call.name, "application/json", strings.NewReader(call.body)); status != call.want {
+			t.Errorf("%s got %d: %s", call.name, status, said)
+		}
+	}
 }

@@ -200,6 +200,18 @@ func (s *server) checkCaller(ctx context.Context) error {
 	return nil
 }
 
+// learnOfRevocations is for a store that may be an old copy. A call that only reads is needed most when the cluster is away, so it does not insist.
+func (s *server) learnOfRevocations(ctx context.Context, onlyReads bool) error {
+	if !onlyReads {
+		return s.Store.LookForLaterCopy(ctx, s.Cluster)
+	}
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s.Store.LookForLaterCopy(ctx, s.Cluster)
+	return nil
+}
+
 func (s size) errExceeded() error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the call has more than %d bytes", s.bodyBytes))
 }
@@ -266,7 +278,7 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			putOff("the service has more work than its cores or its disk can do, and %d calls are waiting", len(s.queue.places))
 			return
 		}
-		if err := s.Store.LookForLaterCopy(ctx, s.Cluster); err != nil { // which may have revoked the token
+		if err := s.learnOfRevocations(ctx, name == "Claims" || slices.Contains(allowed.roles, wallet.RoleRead)); err != nil {
 			refuse(w, r, connect.CodeUnavailable, "%v", err)
 			return
 		} else if err := s.checkCaller(ctx); err != nil {
