@@ -44,7 +44,8 @@ With one number for all time, a mark that expired unsent, or that a restore lost
 - A quiet store's call waits for a look, a commit, the mark and two sites' word on it. A new process may also ask about its last mark. In one run on a busy machine with no added latency, `wallet pay` went from 0.42 to 0.47 s, and `wallet receive` from 0.19 to 0.40 s.
   Across real sites, expect three or four more rounds of 40 to 200 ms. In a busy store, only a call or two in each 30 s wait.
 - After an idle month the first look takes 90 s at a limit of 1,000 a second. It saves its progress, and stops at 35 days.
-- A store that has just been opened needs two sites, even with `--one-site-up-to`, and whichever coordinators its questions fall to.
+- A store that has just been opened needs two sites, even with `--one-site-up-to`, and whichever coordinators its questions fall to. With one of two coordinators lacking a majority, 7 of 8 runs of `wallet receive` failed, and none had before.
+  A service that has already looked goes on selling. The dry run of a new list also needs the cluster now.
 - Marks show as rejected payments in the operator's metrics.
 - The new row moved the store's pages, and a test of salvage then showed [an older loss](bugs/1015-one-page-loses-change.md).
 - The store has one new row. No node changes, and no level is needed.

@@ -110,7 +110,7 @@ func briefly(ctx context.Context) (context.Context, context.CancelFunc) {
 // If one has, every wallet becomes stale, and the callers that it revoked are revoked here. Calls that pay or sell do this by themselves.
 // Call it before you trust [Store.CallerOf].
 func (s *Store) LookForLaterCopy(ctx context.Context, c Cluster) error {
-	if !s.fenced || s.fence.checked.Load() {
+	if s.hasLooked() {
 		return nil
 	}
 	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
@@ -120,6 +120,9 @@ func (s *Store) LookForLaterCopy(ctx context.Context, c Cluster) error {
 		return s.look(ctx, c)
 	})
 }
+
+// hasLooked is false while the absence of a row shows nothing.
+func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 
 // lookFirst is for a call that is about to take a row's absence for a fact. Only the store's first look must
 // succeed. Later ones find a copy that runs beside this one, or a machine that was put back with its memory.
@@ -155,7 +158,7 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 	return s.changeFence(func(row *fenceRow) { row.Unchecked = true })
 }
 
-// lookBeforePreparing is [Store.lookFirst] for an order's key.
+// lookBeforePreparing is [Store.lookFirst] for the key of an order or a dry run.
 func (w *Wallet) lookBeforePreparing(ctx context.Context, c Cluster, key callerKey) error {
 	needed, err := read(w, key.isNew)
 	if needed {

@@ -262,3 +262,15 @@ func TestAnIdleServiceStillSendsMarksUnderALowLimit(t *testing.T) {
 		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 	})
 }
+
+func TestAnOldCopyThatHasNotLookedCallsNoKeyUnpaid(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	snapshot := w.snapshot(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
+	must(w.Pay(ctx, l, stranger, 50, wallet.WithKey("k")))
+	must(w.PayList(ctx, l, linesOf(5), wages))
+	old := snapshot()
+	wantErrorIs(t, errorOf(old.Pay(ctx, ledgerAway{l}, stranger, 50, wallet.WithKey("k"))), wallet.ErrMaybePaid)
+	wantErrorIs(t, errorOf(old.PayList(ctx, ledgerAway{l}, linesOf(5), wages, wallet.GiveUp())), wallet.ErrMaybePaid)
+	wantErrorIs(t, errorOf(old.PayList(ctx, l, linesOf(5), wages, wallet.DryRun())), wallet.ErrStale)
+}

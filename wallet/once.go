@@ -242,7 +242,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		if err := a.mayPay(); err != nil {
 			return saved{}, err
 		}
-		knownUnpaid = true
+		knownUnpaid = knownUnpaid || w.store.hasLooked()
 		if err = a.history(c.Info()).checkKeyIsNew(key, o.keyMade); err == nil && d != nil {
 			err = d.checkUnpaid(a, c) // neither vouches for the other: a request that is made again has a new date
 		}

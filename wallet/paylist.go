@@ -230,13 +230,19 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err := w.checkNetwork(c); err != nil {
 		return nil, maybePaid(err)
 	}
+	if o.dryRun {
+		err = w.lookBeforePreparing(ctx, c, key)
+	} else {
+		err = w.lookBeforePaying(ctx, c, key.isNew)
+	}
+	if err != nil {
+		return nil, maybePaid(err)
+	}
 	if !o.dryRun {
-		if err := w.lookBeforePaying(ctx, c, key.isNew); err != nil {
-			return nil, maybePaid(err)
-		}
 		if o.knownAs != "" && !o.giveUp { // by its turn, a list at which it is a second try will be finished
-			if results, err := w.PayList(ctx, c, payees, append(slices.Clip(options), DryRun())...); errors.Is(err, errUnfinishedList) {
-				return results, err
+			early := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: make([]PayeeResult, len(payees))}
+			if err := w.update(func(a account) error { return cmp.Or(early.begin(a, c), errDryRun) }); errors.Is(err, errUnfinishedList) {
+				return early.results, err
 			}
 		}
 		done, err := w.awaitListTurn(ctx)
@@ -255,7 +261,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	})
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
-	} else if err != nil && (!run.knownNew || errors.Is(err, errStopped)) {
+	} else if err != nil && (!run.knownNew || !w.store.hasLooked() || errors.Is(err, errStopped)) {
 		return results, w.dateIfDoubted(c, maybePaid(err))
 	} else if err != nil {
 		return nil, err

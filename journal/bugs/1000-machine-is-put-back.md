@@ -34,8 +34,9 @@ A quiet store's sale or payment waits for three or four more answers from the cl
 
 ## Attack
 
-A second reader found three faults, which are mended:
+A second tester showed four faults on a real cluster, which are mended:
 
+- An old copy that could not look, in an outage, refused a paid key as if it were unpaid. A dry run never looked (`TestAnOldCopyThatHasNotLookedCallsNoKeyUnpaid`).
 - A stale copy sent the mark for an old revocation, and so made the latest copy stale (`TestAnOldCopysRevocationDoesNotMakeTheLatestStale`).
 - A crash forgot that a mark was owed (`TestAMarkThatIsOwedIsSentAfterACrash`).
 - Under a low limit, a service that had idled for hours could not finish a look in time, and sent no more marks (`TestAnIdleServiceStillSendsMarksUnderALowLimit`).
