@@ -6,7 +6,6 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## The core
 
-- All coordinators were paused for 12 s. Twenty payments that were first sent 8 s after their expiry were then confirmed, in one of two tries. A capture could beat its deadline so. The agreed time may take old heartbeats for new.
 - With round trips of 2 s, two auditors and a lost site, one audit gave no answer in 60 s.
 - Three runs of `add-shard` with 256 ranges did not end in two minutes, on starved cores. Nobody traced them.
 - After a start on a barred directory, the right disk is unproven. With two sites away, mounting it may not end the wait.
@@ -14,10 +13,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Archives
 
-- One whose writes hang, while its reads answer, may never be reported.
 - A voter that was away cannot rejoin while every archive that has a newer volume is away.
 - A volume that is lost everywhere may end all new backups, and only a retention gives it up.
-- A start may hang if a hung archive is mounted below the node's own directory, which it now syncs.
 
 ## Operators' tools
 
@@ -26,14 +23,15 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - `fetch --archive` makes folders that `unpack` may not give to the node's user. A host that is fetched late, after a rotation, is told to build again, which is refused.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.
-- After `authority replace` with no majority of the map, `refound-map` reads copies that the retired authority signed. Nobody has tried what its thief could do with that.
 - `verify` does not name damaged objects of a build.
-- Nobody has killed `coin-key`, `authority begin`, `refound-map`, `prune`, `anchors` or `archive` half way, or upgraded under a real systemd.
+- Nobody has killed `coin-key`, `authority begin`, `anchors` or `archive` half way, or upgraded under a real systemd.
 
 ## Clients
 
 - After a restore, a phone's coin that was spent elsewhere may be called lost.
-- `AWS_SESSION_TOKEN` is read only once, and nothing ends an open connection when its certificate expires.
+- `AWS_SESSION_TOKEN` is read only once.
+- A reclaim 43 days after its capture asks about 50,000 coins, which may outlast the service's 30 s at the default limit.
+- `pay-list`'s early checks exit with 1, even on the repeat of a paid list. `receive` does if its output fails, though it has kept the coin.
 
 ## Fixes that nobody has attacked in their last form
 

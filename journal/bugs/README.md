@@ -297,7 +297,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [696](696-hand-overs-after-a-power-cut.md) | After a power cut on scarce processors, new leaders hand over again and again | **partly mended** |
 | [697](697-the-checks-clones-never-started.md) | The independent check's clones never started | mended |
 | [698](698-a-wait-at-the-end-of-a-call-off.md) | Payments waited, and the status was critical, at the end of a call-off | **open** |
-| [699](699-false-alarms-around-a-restore.md) | The independent check raises two false alarms around a restore | **open** |
+| [699](699-false-alarms-around-a-restore.md) | The independent check raises two false alarms around a restore | mended |
 | [710](710-fetch-into-an-old-bundle.md) | A restore mixed its nodes into a bundle of the old cluster | mended |
 | [711](711-advice-for-a-pending-payment.md) | The advice for a pending payment led to another owner's wallet | mended |
 | [712](712-a-mistyped-cursor-was-data-loss.md) | A mistyped cursor was reported as lost data | mended |
@@ -390,3 +390,70 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | partly mended |
 | [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended from level 1 on |
 | [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
+| [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for the cases below |
+| [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
+| [1002](1002-lists-begun-in-an-outage.md) | Two lists that began in an outage both pay their shared lines | mended |
+| [1003](1003-give-up-pays-the-list.md) | Giving a list up pays it | mended |
+| [1004](1004-edited-list-under-a-new-key.md) | A program's edited copy of an unfinished list pays again | mended in part |
+| [1005](1005-last-months-receipts.md) | The file of outcomes has an earlier list's receipts | mended |
+| [1006](1006-token-taken-during-its-release.md) | A token is taken while the same wallet releases it | mended |
+| [1007](1007-list-is-called-unpaid.md) | A list is said to have no payment | mended |
+| [1008](1008-one-owner-holds-up-maintain.md) | One owner's stuck payment holds up every other's | mended |
+| [1009](1009-example-takes-one-sites-word.md) | `pay.mjs` believes one validator | mended |
+| [1010](1010-restore-beside-an-open-phrase.md) | A wallet shows things without its passphrase | mended in part |
+| [1011](1011-key-dated-afresh.md) | A forgotten key that is dated afresh pays again | open |
+| [1012](1012-large-wallet-files.md) | Damage to a large wallet file is found late, or ends the process | open |
+| [1013](1013-one-owner-uses-the-ration.md) | One customer can use up its provider's allowance of extra outputs | open |
+| [1014](1014-wallet-refuses-to-open.md) | A wallet refuses to open after some accidents, and its files never shrink | open |
+| [1015](1015-one-page-loses-change.md) | One lost page of a store loses a payment's change | mended |
+| [1040](1040-kept-bundles-found-a-second-ledger.md) | Four sites' kept bundles found a second ledger | partly mended |
+| [1041](1041-client-acts-on-a-ledger-that-went-back.md) | A client acts on a ledger that lacks a payment which it saw confirmed | partly mended |
+| [1042](1042-full-store-cannot-be-pruned.md) | A full store cannot be pruned | mended |
+| [1043](1043-anchors-command-records-nothing.md) | `kestrel anchors` and `kestrel archive` report success and record nothing | mended |
+| [1044](1044-no-claims-after-expiry.md) | Nobody can sign claims once the authority has expired | mended |
+| [1045](1045-build-drops-a-claimed-succession.md) | A build leaves out a succession that was claimed | partly mended |
+| [1046](1046-build-is-dated-ahead.md) | A build whose clock was ahead sets the new cluster's time | partly mended |
+| [1047](1047-revoked-provider-is-not-named.md) | The plan does not ask for a revoked provider's claims | mended |
+| [1048](1048-kept-bundle-puts-files-back.md) | A kept first bundle puts back its cluster file and credentials | partly mended |
+| [1080](1080-admitted-after-a-pause.md) | A paused coordinator confirms payments long after their expiry | mended, but for short pauses beside slow links |
+| [1081](1081-settled-order-is-refused.md) | The repeat of a settled order is refused in an outage | mended |
+| [1082](1082-void-mint-stays-pending.md) | A mint that is pending when the issuer changes stays pending | mended |
+| [1083](1083-old-holders-mint-at-a-silent-coordinator.md) | The old holders can mint at a coordinator that missed `issuer expect` | mended from level 2 on |
+| [1084](1084-first-issuer-redeems-again.md) | The first issuer can redeem after it has been replaced | mended in part |
+| [1085](1085-absent-shard-stops-a-coordinator.md) | One absent shard makes a coordinator refuse every payment | mended from level 2 on |
+| [1086](1086-one-validator-fools-the-issuers-report.md) | One stolen validator can fool `issuer report` | mended |
+| [1087](1087-refused-finalise-raises-the-level.md) | A refused `upgrade finalise` raises the level by one | mended |
+| [1088](1088-queued-audit-is-slow.md) | An audit that has waited its turn takes 30 s over one coin | mended |
+| [1089](1089-two-payments-with-one-tag.md) | Two payments with one tag are both called confirmed | open |
+| [1090](1090-stolen-leader-mints-for-a-former-issuer.md) | A coordinator's stolen leader can mint with a former issuer's keys | open |
+| [1091](1091-leader-without-its-archive-stays.md) | A leader whose archive is away does not hand over | open |
+| [1092](1092-forged-move-number.md) | A forged move number stops all later moves of a shard | open |
+| [1093](1093-old-keys-and-map-spoil-an-audit.md) | A validator whose keys and map have both gone back spoils an audit | open |
+| [1094](1094-unsaved-redeem-holds-its-coins.md) | A redeem whose file was never written holds its coins | open |
+| [1120](1120-revocation-is-confirmed-too-soon.md) | A revocation is confirmed while only the map has it | mended in part |
+| [1121](1121-connections-outlive-their-credentials.md) | Connections outlive their certificates, and waiting calls their revocation | mended |
+| [1122](1122-one-copy-under-a-retired-authority.md) | One copy that a retired authority signed can become the map | mended |
+| [1123](1123-console-lets-anyone-in.md) | The console lets in every user of its machine | mended |
+| [1124](1124-coin-key-beside-a-job.md) | A new coin key beside a job makes bundles that hosts refuse | mended |
+| [1125](1125-killed-founding-spoils-the-bundle.md) | A killed `refound-map` spoils the next run's bundle | mended |
+| [1126](1126-where-a-revocation-does-not-hold.md) | Where a revocation still does not hold | open |
+| [1127](1127-restart-renews-the-ration.md) | A validator's restart grants each provider a fresh ration | mended |
+| [1128](1128-node-with-no-map-bears-one-out.md) | A node with no copy of the map counts as holding the asker's | mended |
+| [1129](1129-open-faults-of-the-operators-tools.md) | Open faults of the status, the limits and slow networks | open |
+| [1160](1160-archive-arrives-after-the-start.md) | An archive that arrives after a restored cluster has started is never taken up | mended |
+| [1161](1161-archive-that-hangs.md) | An archive that hangs goes unreported, or holds up a start | mended |
+| [1162](1162-slow-replica-never-gets-ahead.md) | A replica that is slow to fetch or load a checkpoint never gets ahead | mended, within a bound |
+| [1163](1163-source-is-dropped-for-its-own-traffic.md) | A replica keeps dropping the source of its checkpoint | mended |
+| [1164](1164-far-replica-never-votes.md) | A wiped replica that is far from the other sites never votes again | mended |
+| [1165](1165-second-exec.md) | A node executes its program a second time at each start | mended, if that was the cause |
+| [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended |
+| [1167](1167-forgotten-verdict.md) | A directory that is put back forgets that its state was outvoted | no bug |
+| [1168](1168-all-disks-fill.md) | All sites' disks fill at once | no loss |
+| [1169](1169-logs-without-a-bound.md) | A log grows without a bound while no second state can confirm it | open |
+| [1170](1170-frames-larger-than-a-trial.md) | A leader that loses only frames of over 9 KiB stays | open |
+| [1171](1171-faults-of-replicas-that-stay-open.md) | Faults of replicas that were read again, and stay open | open |
+| [1200](1200-check-misses-a-restores-last-seconds.md) | The independent check misses a double spend in a restore's last seconds | mended |
+| [1201](1201-one-failure-of-strace-fails-the-check.md) | One failure of strace fails the independent check | mended, though the failure was not reproduced |
+| [1202](1202-check-misses-spare-sites-and-lost-writes.md) | The independent check passes a false count of spare sites, and loses no unsynced write | partly mended |
+| [1203](1203-check-blames-the-cluster-for-its-own-slowness.md) | The independent check blames the cluster for its own slowness | mended as far as reading showed |
+| [1220](1220-keys-and-records-are-not-durable.md) | A new key, and a restore's record, may not survive a power cut | mended |
