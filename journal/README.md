@@ -15,14 +15,14 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 
 | about | current | replaced in part or in whole |
 |---|---|---|
-| money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys held apart](issuer-orders.md), [stolen credentials](stolen-credentials.md), [checkers and stamps](stamps.md), [format 3](format3.md), [a new coin key](coin-key.md) | |
-| the wallet | [the wallet](wallet.md), [paying at most once](paying-once.md), [a mirror by default](default-mirror.md), [the bank's service](bank-service.md) and [its speed](service-speed.md) | |
+| money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys held apart](issuer-orders.md), [stolen credentials](stolen-credentials.md), [a replica that lies](a-replica-that-lies.md), [checkers and stamps](stamps.md), [format 3](format3.md), [a new coin key](coin-key.md) | |
+| the wallet | [the wallet](wallet.md), [paying at most once](paying-once.md), [a mirror by default](default-mirror.md), [marks at the cluster](wallet-marks.md), [the bank's service](bank-service.md) and [its speed](service-speed.md) | |
 | settling a payment | [the commit protocol](commit-protocol.md), [clocks that are ahead](clocks-ahead.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [trusting no one replica's memory](two-witnesses.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
 | load | [one queue](one-queue.md), [after the election](after-the-election.md), [the step from idle](from-idle.md), [scarce cores](short-of-cores.md), [paused ranges](paused-ranges.md), [verifying signatures](verification-and-shedding.md) | [windows in front of the logs](windows.md), [refusing work](overload.md) |
 | callers | [what callers may cost](doors.md), [the client's retries and routing](client-retries.md), [test payments, and whose word counts](test-payments.md) | |
 | leaders | [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
-| replication | [restarts](anchors.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
-| memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
+| replication | [restarts](anchors.md), [founding once](founding-once.md), [what a restore cannot know](what-a-restore-cannot-know.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
+| memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
 | speed | [one batch interval](one-interval.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
 | measuring | [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md) | |

@@ -648,3 +648,37 @@ Each verdict is by a reader who wrote none of the change.
 | `applied`, `ship` and `setShards` of the backup's rig, and two of its tests | | The same numbers, in other functions. Its maps are more like real ones. | Bugs 860 and 864 | As strict. |
 | `newRig` of the checker | | Its body is in `newRigOf`. | Bug 882 | As strict. |
 | the planted bugs on the pruner, the backup's goal and the wallet | | Refitted to code that has moved. | | As strict, as they stood at cb985096 or just before. |
+
+### With level 2 and the wallet's marks
+
+The readers read these changes, and did not run them. Numbers are those of bugs.
+
+| test | old form | new form | reason | second reader's verdict |
+|---|---|---|---|---|
+| `TestADisasterAmidFaultsIsRestored` | 24 seeds | 40, and a claim must be redone | its old form | stricter |
+| `TestNoiseBetweenTheFollowersAllowsNoLongerQueue` | a closure | a helper, same limit | shared with a findings test | as strict |
+| `TestAShardThatGetsNoOrdersMovesACoordinatorOnlyOnce` | inline | a helper, same 1.2 s and one election | likewise | as strict |
+| `TestSalvageTakesWhatFollowsABadRecord` (`salvageAfterBadRecords`) | records 1, 2, 30, 52 | finds the same four | marks add records | as strict |
+| `TestAWalletThatCanKeepNoNoteSendsNothing` | no outcomes | none after the set-up | the set-up leaves a mark | as strict |
+| `TestWalletRefusesAMirrorThatIsNotItsHistory` | fork on the same ledger | on another | it would turn stale first | as strict |
+| `TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain`, `TestTwoMirrorsOnTwoMachinesDoNotBothSell` | expected failures | ordinary tests | mended | stricter |
+| `TestPaymentsGoOnBesideAShardThatStaysAway` | an expected failure, at the base level | must pass at level 2, with the same 20 rounds; also checks memory, late answers, successors and a proof | 1085 | stricter; but it no longer shows the stall that remains below level 2 |
+| replica/group_test.go, consensus/input_test.go, node/founding_test.go (rigs) | | new knobs and stubs, idle by default; disks have room to spare by default | 1162, 1164, late sites | as strict; older tests now run only the path with room to spare |
+| planted stored-confirmation-needs-no-witness, too-old-needs-no-witness, succession-needs-no-operator, two-peers-found-a-replica | old source lines | the same faults and catching tests on new lines | the code changed | as strict |
+| nextlevel/next.edits | next level 2 | next level 3, with Oldest = Newest - 1 as before | Guards | as strict |
+| imports_test.go, layers | no durable, cputime | both placed | new packages | as strict |
+| `TestASiteLearnsTheMapThoughItsOwnReplicaGetsNoEntries` | revokes by the command | in the map alone | the command now hands the map over, which would hide the fault | as strict |
+| `TestAValidatorWithADamagedMapLearnsOfARevocation` | the same | the same | the same | as strict |
+| `TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator` | the same | the same | the same | as strict |
+| `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator` | the same | the same | the same | as strict |
+| `TestNodesThatReachNoAdminPortLearnTheMap` | the same | the same | the same | as strict |
+| `TestEachNodeGetsOnlyItsOwnSecrets` | exact list | with written.txt | 1040 | as strict |
+| `TestInitWritesEachHostABundleWithOnlyItsOwnNodes` | exact list | with written.txt | 1040 | as strict |
+| console_test.go, helper serve | bare address | with the secret | 1123 | as strict |
+| `TestABuildNoticesALostSuccession` | succession inline | the same, from a helper | shared with 1045's test | as strict |
+| node/founding_test.go, helper founders | ports have no report | a report, with no replica by default | 23957615 | as strict |
+| planted two-peers-found-a-replica | Majority-1 | needed-1 | follows the code; the same for a fresh bundle | as strict |
+| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` | founded at the newest level, which was 1 | founded at level 1 | the release cannot run at level 2 | no second reader |
+
+`credential revoke` now hands the map to every node that it reaches. That eases the unchanged revocations in `chaos` and `independent`, where the operator can reach a site that is cut off.
+`TestALinkThatThinnedALittleWhileItWasQuietIsNoticedInASecond` has the old limit but not the old form, which asked for a queue where this asks for blame.

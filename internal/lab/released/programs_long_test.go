@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // buildRelease is buildCommit for the first release.
@@ -80,7 +81,7 @@ func TestTheSecondReleaseIsAClientOfANewCluster(t *testing.T) {
 // Each site in turn goes from the second release to today's program. A payment settles while it is down, and again once it is back.
 func TestTheSecondReleaseIsUpgradedOneSiteAtATime(t *testing.T) {
 	released := program{t, buildCommit(t, "1bac1a95") + "/kestrel", t.TempDir()}
-	ctx, c := start(t, released.dir)
+	ctx, c := startAt(t, released.dir, release.Stamps)
 	released.wallet("issuer", "create", "--no-passphrase")
 	resume := func(path string, nodes []protocol.Node) {
 		c.Install(path, nodes...)

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 func TestMain(m *testing.M) {
@@ -37,6 +38,11 @@ func unpackArchive(t *testing.T, name string) string {
 
 // start runs today's nodes on a directory, or on a new cluster if that is empty. Its context bounds the rest of the test.
 func start(t *testing.T, dir string) (context.Context, *local.Cluster) {
+	return startAt(t, dir, release.Newest)
+}
+
+// startAt founds the cluster at a level, unless dir has one already.
+func startAt(t *testing.T, dir string, level release.Level) (context.Context, *local.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	t.Cleanup(func() {
@@ -46,7 +52,7 @@ func start(t *testing.T, dir string) (context.Context, *local.Cluster) {
 		}
 	})
 	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4}
-	c, err := local.Start(ctx, local.Options{Dir: dir, Plan: cluster.Plan{Layout: layout}})
+	c, err := local.Start(ctx, local.Options{Dir: dir, Plan: cluster.Plan{Layout: layout, Level: level}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -51,12 +51,14 @@ type Plan struct {
 	TrialDaySeconds int64 // see [clustermap.Map]
 	// RetentionSeconds lets a test begin with outcomes that are soon deleted. No command sets it.
 	RetentionSeconds int64
+	// Level, if set, lets a test begin at the level at which an earlier release founded its clusters. No command sets it.
+	Level release.Level
 }
 
 // firstMap returns the first version of a cluster's map, which has yet to list any credential.
 func (p Plan) firstMap(c *Cluster) *clustermap.Map {
 	first := c.Map().Next()
-	first.Topology.Level = release.Newest
+	first.Topology.Level = cmp.Or(p.Level, release.Newest)
 	first.Providers[DefaultName] = clustermap.Provider{PaymentsPerSecond: p.ProviderLimit}
 	first.TrialDaySeconds = p.TrialDaySeconds
 	if p.RetentionSeconds != 0 {
