@@ -12,7 +12,7 @@ An audit took the time until it had its number for a round trip, and waited that
 
 ## Fix
 
-That allowance is now at most five of the round trips that the coordinator has measured. The test is `TestAnAuditThatHasWaitedItsTurnIsNotMuchSlowerForIt`.
+That allowance is now at most the time until the coordinator first replied, plus five of the round trips that the coordinator has measured. The test is `TestAnAuditThatHasWaitedItsTurnIsNotMuchSlowerForIt`.
 
 ## Cost
 
@@ -21,3 +21,6 @@ After a slow start, an audit turns from a busy reader to another sooner.
 ## Attack
 
 In the tester's script the second audit now takes 13 s, of which 5 s are its wait. Each audit still tries every site before it reads from afar.
+
+A first version left out that first reply. A tester showed that an audit then failed at a site with round trips of 1.6 s to the rest. `TestAnAuditEndsAtASiteThatIsFarFromTheRest` covers that.
+That second change was tried only in the simulator.

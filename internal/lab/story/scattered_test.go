@@ -27,3 +27,26 @@ func TestAnAuditThatHasWaitedItsTurnIsNotMuchSlowerForIt(t *testing.T) {
 		t.Errorf("the first audit took %s, and the next %s with its wait", first, r.Now()-began)
 	}
 }
+
+func TestAnAuditEndsAtASiteThatIsFarFromTheRest(t *testing.T) {
+	r := newCluster(t)
+	far, near := validator.At(2), r.Latency
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if (from.Site == far.Site) != (to.Site == far.Site) {
+			return 900 * time.Millisecond
+		}
+		return near(from, to)
+	}
+	r.World.Run(10 * time.Second)
+	host, ended := r.Host(far), false
+	host.Do(func() {
+		host.Process().(*dispatch.Dispatcher).Audit(func(result audit.Result, err error) {
+			if ended = true; err != nil || !result.Balanced() {
+				t.Errorf("it found %+v: %v", result, err)
+			}
+		})
+	})
+	if !r.RunUntil(time.Minute, func() bool { return ended }) {
+		t.Error("it has not ended")
+	}
+}
