@@ -18,7 +18,8 @@ Only the last option was built.
 | A bundle founds nothing after a day. | Five old bundles too. | A slow installation must begin again, and so must all that earlier releases wrote. |
 | **After a day, a bundle needs all five sites.** | Four old bundles, also of earlier releases. | A slow installation needs its fifth site. |
 
-The licence is the only whole cure, and is the next to try if installing may gain a step. The day is a guess at how long carrying bundles takes.
+The second reader found an option that I had missed, and it is the next to build: only a restore is promised a start with four sites, so the bundles of `init` could always need five.
+The licence cures the rest, if it answers a fresh nonce and `offline/` is never copied or put back. The day is a guess at how long carrying bundles takes.
 I first meant to read the date from the credential, but certificates have their authority's dates.
 
 ## Noticing it
@@ -34,7 +35,7 @@ Only the last option was built.
 
 ## What has no cure
 
-No second reader has tried to refute these yet.
+A second reader tried to refute these, and found that they hold in the worst case. They assume that no backup or client that saw the lost payment can be reached. Where one can, the cluster could notice the loss, which is not built.
 
 **Three sites that go back without evidence.** Take a run in which a, b and c are stopped at a time T, while d and e are away. We promise that the three resume.
 In another run they confirm a payment after T, and then their disks and anchors go back to T. Their bytes and messages are now the same as in the first run, and a clock shows only a longer stop.

@@ -1,13 +1,17 @@
 # What a restore cannot know
 
-2027-01-09. No second reader has tried to refute the first argument yet. The others have cures that are still to be built.
+2027-01-09. A second reader found that the proof holds for a silent provider, and refuted it for a false claim. All the rest has cures that are still to be built.
 
 ## Payments that nobody claims
 
 Take two runs that agree up to the backup's end. In one a payment is then confirmed, and in the other it is rejected. All disks that had the outcome are destroyed.
-The restore has the same input in both, whether the provider is silent in both or claims it in both. So it is wrong in one.
+If the provider is silent, the restore has the same input in both. So it is wrong in one.
 Only waiting for the backup before each confirmation would avoid that, and would make the backup a sixth replica whose loss stops payments.
 `TestARestoreLosesNoPaymentOfASilentProvider` shows it. A capture that nobody claims, against a reclaim that is claimed, is the same case.
+
+## A false claim
+
+I first argued the same of a provider that claims the payment in both runs. That holds only for today's claims. If each confirmation carried the sites' signatures, and a claim had to show them, nobody could claim a rejected payment.
 
 ## A succession that nobody claims
 
