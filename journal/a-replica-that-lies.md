@@ -11,12 +11,15 @@ To d and e, c behaves as if a and b were lost, and those three confirm another p
 
 In general, two quorums of q among n sites share 2q - n. For one of those to be honest beside one liar, 2q - n must be at least 2. To go on without two sites, q must be at most n - 2. So n must be at least 6.
 
+A second reader found that the proof holds, and corrected our count for a silent liar, below, from seven to eight. That reader also showed its limit: it covers only telling two sides different things.
+It does not show that honest replicas must accept a payment or an order that nobody signed. That part of K33 is open, and may have a cure, such as having each replica check the stamps.
+
 ## The options
 
 | option | what it costs |
 |---|---|
 | Quorums of four among five | Two lost sites stop all payments, which breaks the first promise of availability. |
-| Six sites, with quorums of four | A sixth site, or a seventh if the liar may also fall silent beside two lost ones. Raft must give way to a protocol in which each replica checks what the leader claims. |
+| Six sites, with quorums of four | A sixth site. If the liar may also fall silent beside two lost ones, q is at most n - 3, which takes eight. Raft must give way to a protocol in which each replica checks what the leader claims. |
 | Trusted hardware that numbers each replica's messages | It moves the trust to a maker of chips, and still needs such a protocol. |
 | Trust the replicas, and detect | A theft can do harm until an audit shows it. |
 
