@@ -158,8 +158,8 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 	return s.changeFence(func(row *fenceRow) { row.Unchecked = true })
 }
 
-// lookBeforePreparing is [Store.lookFirst] for the key of an order or a dry run.
-func (w *Wallet) lookBeforePreparing(ctx context.Context, c Cluster, key callerKey) error {
+// lookIfUnknown is [Store.lookFirst] for a call that would take a key with no row for unused, and has no payment to hold back.
+func (w *Wallet) lookIfUnknown(ctx context.Context, c Cluster, key callerKey) error {
 	needed, err := read(w, key.isNew)
 	if needed {
 		err = w.store.lookFirst(ctx, c)
@@ -338,17 +338,17 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster) (err error) {
 // keepMarking finishes a first look that is too long for any one call, looks again before the next would be long, and sends the marks that calls have left owing.
 func (s *Store) keepMarking(ctx context.Context, c Cluster, report func(error)) {
 	defer s.markNow(context.WithoutCancel(ctx), c)
-	within := func(limit time.Duration, do func(context.Context, Cluster) error) {
-		ctx, cancel := context.WithTimeout(ctx, limit)
+	run := func(do func(context.Context, Cluster) error) {
+		ctx, cancel := context.WithTimeout(ctx, maintainTimeout)
 		defer cancel()
 		report(s.inFencesTurn(ctx, c, do))
 	}
 	for looked := time.Now(); s.fenced && sleep.For(ctx, maintainInterval); {
 		if !s.fence.checked.Load() || time.Since(looked) > max(c.Info().AdmissionWindow, markInterval) {
-			within(maintainTimeout, s.look)
+			run(s.look)
 			looked = time.Now()
 		} else if s.owesMark() && s.fence.marks.Allow() {
-			within(markPatience, s.sendMarks)
+			run(s.sendMarks)
 		}
 	}
 }

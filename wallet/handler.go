@@ -252,12 +252,18 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage), Payment: paymentMessage(firstUnsigned(results))}, err
 }
 
-func (handler) getListProgress(_ context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
+func (h handler) getListProgress(ctx context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
+	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+		return nil, err
+	}
 	paid, err := w.ListProgress(in.Key)
 	return &walletapi.GetListProgressResponse{Confirmed: int64(paid)}, err
 }
 
-func (handler) getPayment(_ context.Context, w *Wallet, in *walletapi.GetPaymentRequest) (*walletapi.GetPaymentResponse, error) {
+func (h handler) getPayment(ctx context.Context, w *Wallet, in *walletapi.GetPaymentRequest) (*walletapi.GetPaymentResponse, error) {
+	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+		return nil, err
+	}
 	p, err := w.PaymentFor(in.Key)
 	return &walletapi.GetPaymentResponse{Payment: paymentMessage(p)}, err
 }

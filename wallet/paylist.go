@@ -231,7 +231,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, maybePaid(err)
 	}
 	if o.dryRun {
-		err = w.lookBeforePreparing(ctx, c, key)
+		err = w.lookIfUnknown(ctx, c, key)
 	} else {
 		err = w.lookBeforePaying(ctx, c, key.isNew)
 	}

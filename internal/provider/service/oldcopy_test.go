@@ -95,7 +95,10 @@ func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
 	for _, call := range []struct {
 		name, body string
 		want       int
-	}{{"Claims", `{"since": "2027-01-01T00:00:00Z"}`, 200}, {"GetOwner", `{"owner": "default"}`, 200}, {"AddOwners", `{"names": ["ann"]}`, 503}} {
+	}{
+		{"GetPayment", `{"owner": "default", "key": "k"}`, 503}, {"GetListProgress", `{"owner": "default", "key": "k"}`, 503},
+		{"Claims", `{"since": "2027-01-01T00:00:00Z"}`, 200}, {"GetOwner", `{"owner": "default"}`, 200}, {"AddOwners", `{"names": ["ann"]}`, 503},
+	} {
 		if status, said := b.post(call.name, "application/json", strings.NewReader(call.body)); status != call.want {
 			t.Errorf("%s got %d: %s", call.name, status, said)
 		}
