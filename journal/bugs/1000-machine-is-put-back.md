@@ -40,3 +40,6 @@ A second tester showed four faults on a real cluster, which are mended:
 - A stale copy sent the mark for an old revocation, and so made the latest copy stale (`TestAnOldCopysRevocationDoesNotMakeTheLatestStale`).
 - A crash forgot that a mark was owed (`TestAMarkThatIsOwedIsSentAfterACrash`).
 - Under a low limit, a service that had idled for hours could not finish a look in time, and sent no more marks (`TestAnIdleServiceStillSendsMarksUnderALowLimit`).
+
+With a window of 2 s and a limit of 5 a second, that tester's script still sells twice: no look ends, so no mark is sent. By our sums, looks alone need that whole limit at that window, and a 150th of it at the default.
+Giving the background mark 30 s did not mend it. The tester also measured the cost when a coordinator is away, which the entry on marks has.

@@ -27,3 +27,4 @@ A service that starts in an outage answers 503 to calls that change anything, un
 
 A second reader saw that `Claims`, which is promised to need no cluster, was refused too. Calls that only read now go ahead, so a revoked token can read an old copy until its look has ended. That let an old copy give 404 for a paid key, so an unknown key still waits for the look.
 `TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims` shows it.
+`TestARevokedTokenCannotReadAnOldCopyInAnOutage` shows what is left, and fails.
