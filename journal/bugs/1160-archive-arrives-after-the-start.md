@@ -24,4 +24,4 @@ The archive's folder is listed every two seconds.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester tried a late mount, a half copy with no restart, one short file, empty files, and files of full size with holes. All were taken up, and no answer changed among about 900 payments.

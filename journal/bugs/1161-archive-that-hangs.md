@@ -25,4 +25,4 @@ An archive that is named through a link, and mounted below the node's directory 
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester read the change and saw no flaw, but ran nothing.

@@ -28,4 +28,4 @@ Pulls of the log and fetches of files still have separate rules for whether the 
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester read the change and saw no flaw, but ran nothing.

@@ -19,8 +19,8 @@ While a learner has slack, the leader also times how long it takes to apply what
 
 ## Cost
 
-None that we measured. It was not run on real processes.
+None that we measured.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester twice wiped a site that was 1.4 s away, on real processes. It came back both times. With two near sites then killed, the longest wait was 6.8 s in the run that measured it.

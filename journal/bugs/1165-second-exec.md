@@ -21,4 +21,4 @@ A build with cgo that runs without `CAP_SYS_NICE` loses the slack, which [saved 
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester's 150 starts had no hang, which is too few to judge by.

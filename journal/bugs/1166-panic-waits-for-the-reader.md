@@ -26,4 +26,4 @@ Without /proc, as on macOS, a pipe still blocks. So does a terminal that is stop
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester read the change and saw no flaw, but ran nothing.

@@ -12,7 +12,7 @@ K62 and K63. Three tests with the tag `findings` show them.
 ## Cause
 
 Three copies of one state agree whether it is right or wrong, so no rule can make them witnesses without resting answers on one memory. The wait is forced.
-The same holds for K28: once no other state can be built, a wrong one and a right one look alike.
+In K28 too, a wrong state and a right one look alike once no other can be built. That rules out a repair, but not a refusal to answer.
 
 In both cases the log is the only way to build a second state, so it cannot be cut. Only adding less to it could bound it.
 
@@ -22,4 +22,8 @@ None was built.
 
 The three copies could stop proposing while they have no witness. Checks, nonces and changes of members must still commit, and the machines take it that a leader's proposal is accepted. So that is a change to the coordinator and the shard, and is still to be tried.
 
-The outvoted replica's log grows only while no checkpoint reaches it, and only its own disk fills. To stop acknowledging would stop the same payments sooner, and bug 95 says why that was rejected.
+The outvoted replica's log grows only while no checkpoint reaches it, and only its own disk fills. It could stop acknowledging just before that, which would cost hardly more than the full disk does. That too is still to be tried.
+
+## A second reading
+
+A second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. Nor is K28 shown to have no cure, since we have not named a promise that waiting would break.
