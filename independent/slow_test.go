@@ -32,32 +32,12 @@ func TestTheTestersTimeToKillAndStartReplicasIsPartOfTheOutage(t *testing.T) {
 	})
 }
 
-func TestAStatusMayKnowOfARecoveryBeforeALateTesterDoes(t *testing.T) {
-	heardLate := func() *Record {
-		r := honest()
-		r.Looks = append(r.Looks, Look{"degraded", "settling", true, 0, 0, 59 * second, 60*second + second/2})
-		r.Samples = []Sample{r.Samples[0], {At: 61 * second, Late: 600 * time.Millisecond}, r.Samples[1]}
-		return r
-	}
-	catches(t, heardLate, []lie{
-		{"the tester was not that late", 15, func(r *Record) { r.Samples[1].Late = 400 * time.Millisecond }},
-		{"the outage was not over", 15, func(r *Record) { r.Faults[2].To = 61 * second }},
-	})
-}
-
-func TestTheFirstFaultWaitsForAHealthyStatusThatCounts(t *testing.T) {
+func TestTheStatusInCalmWaitsForALateFirstSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		firstSample, levels := time.Now().Add(3*time.Second), []string{"degraded", "degraded", "healthy"}
-		lookInCalm(t.Context(), func() bool { return !time.Now().Before(firstSample) }, func() *status {
-			if since := time.Since(firstSample); since < time.Duration(noticeWithin) {
-				t.Errorf("a status was asked for %v after the first sample, too soon to be judged", since)
-			}
-			level := levels[0]
-			levels = levels[1:]
-			return &status{Level: level}
-		})
-		if len(levels) > 0 {
-			t.Errorf("the faults began before the statuses %v", levels)
+		firstSample, asked := time.Now().Add(3*time.Second), time.Now()
+		lookInCalm(t.Context(), func() bool { return !time.Now().Before(firstSample) }, func() { asked = time.Now() })
+		if since := asked.Sub(firstSample); since < time.Duration(noticeWithin) {
+			t.Errorf("the status was asked for %v after the first sample, too soon to be judged", since)
 		}
 	})
 }

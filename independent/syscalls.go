@@ -34,23 +34,27 @@ func (s tamperer) steps() []func() error {
 
 // tamper gives some calls of a member's process an effect, in the words of strace's --inject, until ctx or the process ends.
 func (s tamperer) tamper(ctx context.Context, m *member, calls, effect string, options ...string) {
+	s.tamperInTries(ctx, 1, m, calls, effect, options...)
+}
+
+// tamperInTries fails the run once strace has failed so many times. The calls are left alone between two tries.
+func (s tamperer) tamperInTries(ctx context.Context, tries int, m *member, calls, effect string, options ...string) {
 	p := m.running()
 	if p == nil {
 		return
 	}
 	args := []string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(p.Pid), "--trace=" + calls, "--inject=" + calls + ":" + effect}
-	if err := p.trace(ctx, "strace", append(args, options...)...); err != nil {
+	if err := p.trace(ctx, tries, "strace", append(args, options...)...); err != nil {
 		s.cluster.record.addMishap(fmt.Sprintf("strace failed at %s: %v", m.name, err))
 	}
 }
 
-// traceTries is how often a tracer may fail at one process before the run does.
+// traceTries is how often strace may fail at a process that it is to kill, which may be just starting or dying.
 const traceTries = 5
 
-// trace runs a tracer until ctx or the process ends. A tracer can fail at a process that is just starting or dying,
-// so it is started again, after a pause that doubles.
-func (p *process) trace(ctx context.Context, tracer string, args ...string) (failures error) {
-	for try := range traceTries {
+// trace runs a tracer until ctx or the process ends, and starts it up to so many times.
+func (p *process) trace(ctx context.Context, tries int, tracer string, args ...string) (failures error) {
+	for range tries {
 		cmd := exec.CommandContext(ctx, tracer, args...)
 		cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
 		text, err := cmd.CombinedOutput()
@@ -62,7 +66,7 @@ func (p *process) trace(ctx context.Context, tracer string, args ...string) (fai
 			return nil
 		case <-p.ended:
 			return nil
-		case <-time.After(50 * time.Millisecond << try):
+		case <-time.After(200 * time.Millisecond):
 		}
 		log.Printf("  %s failed: %v: %s", tracer, err, text)
 		failures = errors.Join(failures, fmt.Errorf("%w: %s", err, text))
@@ -137,7 +141,7 @@ func (s tamperer) crashInCalls() error {
 					}
 					mended := s.cluster.record.harmGroup(string(m.site), m.group)
 					m.process.Load().killed.Store(true)
-					s.tamper(ctx, m, calls, fmt.Sprint("signal=KILL:when=", nth))
+					s.tamperInTries(ctx, traceTries, m, calls, fmt.Sprint("signal=KILL:when=", nth))
 					if ctx.Err() == nil {
 						crashes.Add(1)
 					}
