@@ -682,3 +682,24 @@ The readers read these changes, and did not run them. Numbers are those of bugs.
 
 `credential revoke` now hands the map to every node that it reaches. That eases the unchanged revocations in `chaos` and `independent`, where the operator can reach a site that is cut off.
 `TestALinkThatThinnedALittleWhileItWasQuietIsNoticedInASecond` has the old limit but not the old form, which asked for a queue where this asks for blame.
+
+### The independent check, and CI's schedule
+
+The three laxer changes were then undone or narrowed as the reader asked: rule 15's allowance, the loop in `injectFaults`, and the retries in `tamper`.
+
+| test | before | after | why | verdict |
+|---|---|---|---|---|
+| Rule 25, "lost in restore" | Allowed only for a payment sent before the wallets' recheck. | Allowed only if its expiry is in the published span. The span's end is bounded, and "expired" is forbidden in it. | The new cluster cannot know when a payment was first sent (RS5). | Keep. The old test was wrong, and the new one is as strict. The bound is taken after the fetch and not the build, so it is loose by the fetch's time and 4 s. |
+| Rule 9, doubt ends | Look-ups in a restore's last seconds were dropped. | They count. | A look-up that was answered shows that the coin was free. | Keep. The old test was wrong, and the 30 s stand. |
+| The length of an outage (rules 9, 11, 12, 21, 23) | From the last death until just before the first restart. | All the time for which three replicas of a group were down. | No wait is bounded without a majority (B6, W3). | Keep. The old test was wrong. The clock starts when the process is spawned, so loading still counts. |
+| Rule 15, a status that says "settling" | A confirmation had to be heard by the time of its answer. | The tester's worst lateness nearby is added, with no cap. | A stalled tester may have confirmations that it has not read. | **Laxer than A2: undo or narrow.** The old test could blame wrongly, but the allowance runs on after the tester has caught up. After a stall of 20 s, a false "healthy" passes though nothing is confirmed for 19 s more. End it at the sample that reported the lateness. |
+| The status before the first fault | One, after 5.5 s. | 4 s after the first sample, and then again until healthy, for up to 2 min. | A late first sample left that status unjudged. | Keep the new start. **Undo the loop,** which asks until it passes. A cluster with no fault gets 2 min more to look healthy, and the timeout records nothing. No promise bounds that, but it is laxer than before. |
+| The client's pause when all streams are silent | About 500 ms. | 10 ms, doubling to 500. | The tester's own sleep counted as the cluster's wait. | Keep. Waits still count from when a payment fell due, against the same limits. |
+| Copying a paused replica | 100 ms after the signal. | Once every thread has stopped, too. | A late rename could fail the copy. | Keep. As strict. The wait has no limit, and no test. |
+| A failure of strace | One failed the run. | Five at one process, over 1.55 s, fail it. | It failed once, at a starting or dying process. That was never reproduced. | **Laxer than before: retry only in `crashInCalls`.** Other steps count on the fault after 1 s, and may now pass with gaps in it. A tracer that never works passes if its step or process ends within 1.55 s. No promise's limit changed. |
+| a jump of the tester's clock | Two readings. | One. | A stall between them looked like a jump. | Keep. The old test was wrong, and the limit is the same. |
+| a restore's last seconds | Their answers were only compared with the new cluster's. | They are held to the rules of safety too. | A double spend there was missed. | Keep. Stricter. |
+| sites to spare | Compared with the faults. | With the nodes' states too, unless a job runs. | False counts were missed (A1). | Keep. Stricter. |
+| the plan `unsynced` | None. | Power cuts lose unsynced writes. | S1. | Keep. It only adds. |
+| CI's schedule | Jobs started by their recorded costs. | They also wait for the measured load to fall, while 75 min allow. | Jobs starved each other. | Keep. No test's limit, workload or seed changes, and none is skipped or rerun. It mends no miss of 2 s under load. Its estimate leaves out running jobs, so time a full run against the 90 min. |
+| `restore`, `stalls`, `mustBalance`, `isReady` | | Code moved. | | No change. |

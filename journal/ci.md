@@ -251,3 +251,13 @@ The schedule went by recorded costs alone, and some jobs cost twice as much ther
 
 The two shares are guesses. No schedule helps a job from which the host takes whole seconds while it runs alone.
 The summary now gives each failure's last words and the time stolen from it, so that the end of a log is enough.
+
+## The runs with level 2
+
+2027-01-09. Three runs were begun beside other work, and none was let finish.
+
+| commit | stopped after | failures |
+|---|---|---|
+| fce72bde, with the old schedule and a cold cache | 7 minutes, at 450 runnable threads | Two tests that build and run releases. We infer starvation. |
+| 75992db5 | 13 minutes | Three. A data race in the new check of a connection's expiry is mended, and all three were of programs with the detector. |
+| de6369a8, shortest jobs first | 11 minutes, with over 750 of 799 jobs done | One: a test founded its cluster at level 2, and then ran 1bac1a95 in it. |

@@ -23,6 +23,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - `fetch --archive` makes folders that `unpack` may not give to the node's user. A host that is fetched late, after a rotation, is told to build again, which is refused.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.
+- `authority finish` does not wait until its revocations are saved. Hosts of 1bac1a95 refuse the bundles of `restore fetch`.
 - `verify` does not name damaged objects of a build.
 - Nobody has killed `coin-key`, `authority begin`, `anchors` or `archive` half way, or upgraded under a real systemd.
 
@@ -35,7 +36,9 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Fixes that nobody has attacked in their last form
 
-The last changes for bugs 871, 880 and 900, a stale wallet's claims (902), and bugs 811 and 850. The fix for 873 was only read, and those for 863, 866, 868 and 870 ran only against stand-ins.
+The last mends of the wallet's marks (1000), and of 1046, 1088 and 1120. The fixes for 1081, 1082, 1085, 1086, 906, 1161, 1163 and 1166 were only read. No true succession was tried against 1045, and no restore or retention against the marks.
+
+The last change for bug 871, a stale wallet's claims (902), and bugs 811 and 850. The fix for 873 was only read, and those for 863, 866, 868 and 870 ran only against stand-ins.
 
 ## Two promises that disagree
 

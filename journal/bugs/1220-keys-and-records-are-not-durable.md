@@ -19,3 +19,7 @@ Package `durable` renames and makes directories, and all of these use it. A secr
 ## Cost
 
 A sync or two for each file. A key cannot be written to a directory that its user cannot read.
+
+## Attack
+
+A tester checked the syncs of `issuer keygen`, and found nothing. Power cuts were not tried.
