@@ -678,7 +678,7 @@ The readers read these changes, and did not run them. Numbers are those of bugs.
 | `TestABuildNoticesALostSuccession` | succession inline | the same, from a helper | shared with 1045's test | as strict |
 | node/founding_test.go, helper founders | ports have no report | a report, with no replica by default | 23957615 | as strict |
 | planted two-peers-found-a-replica | Majority-1 | needed-1 | follows the code; the same for a fresh bundle | as strict |
-| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` | founded at the newest level, which was 1 | founded at level 1 | the release cannot run at level 2 | no second reader |
+| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` (`start`, whose body is now `startAt`) | founded at the newest level, which was 1 | founded at level 1 | the release cannot run at level 2 | no second reader |
 
 `credential revoke` now hands the map to every node that it reaches. That eases the unchanged revocations in `chaos` and `independent`, where the operator can reach a site that is cut off.
 `TestALinkThatThinnedALittleWhileItWasQuietIsNoticedInASecond` has the old limit but not the old form, which asked for a queue where this asks for blame.
