@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -127,6 +128,13 @@ func (l *ledger) Coins(_ context.Context, coins ...money.Coin) (states []api.Coi
 		states = append(states, state)
 	}
 	return states, nil
+}
+
+// loseMarks leaves a wallet only its own machine to tell it that it is an old copy.
+func (l *ledger) loseMarks() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.outcomes, func(_ money.Ref, r api.Reason) bool { return r == api.Reason_REASON_INPUT_ABSENT })
 }
 
 func (l *ledger) supply() (sum uint64) {
