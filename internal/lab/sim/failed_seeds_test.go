@@ -49,3 +49,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1540.
+func TestCopiesOfLookUpsDoNotSwampABusyShard(t *testing.T) {
+	requirePass(t, Run(3014722204, Options{Fault: "each", Whole: true}))
+}
