@@ -18,17 +18,6 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-type twoSitesKey struct{}
-
-// WithTwoSites returns a context under which [Client.Outcomes] and [Client.Coins] give only answers on which two sites
-// agree, and "try again" where no two do. One validator may be stolen, so use it for any answer that you act on.
-// It is a context so that it also passes through whatever wraps a client.
-func WithTwoSites(ctx context.Context) context.Context {
-	return context.WithValue(ctx, twoSitesKey{}, true)
-}
-
-func wantsTwoSites(ctx context.Context) bool { return ctx.Value(twoSitesKey{}) != nil }
-
 // giverKey is the key of a context's *string, in which [notingGiver] puts the site whose certificate an answer came under.
 type giverKey struct{}
 

@@ -41,7 +41,7 @@ func TestALyingHomeSiteIsOutvotedInTimeWithTwoSitesGone(t *testing.T) {
 		}
 		defer c.Close()
 		absent := money.Coin{Output: money.Output{Owner: money.PublicKey{1}.Owner(), Value: 1}}
-		if states, err := c.Coins(t.Context(), absent); err != nil || states[0] != api.CoinState_COIN_STATE_UNSPENT {
+		if states, err := c.Coins(client.WithOneSite(t.Context()), absent); err != nil || states[0] != api.CoinState_COIN_STATE_UNSPENT {
 			t.Fatalf("the home site does not lie: %v, %v", states, err)
 		}
 		for _, gone := range []bool{false, true} {

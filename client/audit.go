@@ -30,7 +30,7 @@ func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
 		response, err := live.audit.RunAudit(context.WithValue(ctx, giverKey{}, &giver), connect.NewRequest(&api.RunAuditRequest{}))
 		if err == nil {
 			audit := response.Msg.Audit
-			if !wantsTwoSites(ctx) || !audit.GetBalanced() {
+			if !namesTwoSites(ctx) || !audit.GetBalanced() {
 				return audit, nil
 			}
 			for site, other := range balanced {

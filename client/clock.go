@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -26,6 +27,36 @@ func (c *Client) bearableError() time.Duration {
 }
 
 func (c *Client) windowIsShort() bool { return c.bearableError() < clockStep }
+
+// clockPatience bounds a reading of the sites' times, or a question about the agreed one. On slow links it must allow, as
+// the last round of asking for the list had to, for connections that are not open and validators that hang.
+func (c *Client) clockPatience() time.Duration {
+	return stepTimeout + 2*time.Duration(c.listingTook.Load())
+}
+
+// offset returns the present [Info.ClockOffset].
+func (c *Client) offset() time.Duration {
+	now := time.Now()
+	if back := c.steps.back(time.Duration(now.UnixNano()), now.Sub(c.epoch)); back > 0 {
+		c.clockOffset.Add(int64(back))
+	}
+	return time.Duration(c.clockOffset.Load())
+}
+
+// clockSteps notices at once that the host's clock has been set back, which would have payments rejected as expired
+// until the sites were next asked. A step forward is left to them: it cannot be told from a machine that has slept.
+type clockSteps struct {
+	start atomic.Int64 // the host's time at the monotonic clock's zero, as last seen, or 0
+}
+
+// back returns how far the host's clock has been set back since the last call.
+func (s *clockSteps) back(wall, monotonic time.Duration) time.Duration {
+	before, start := s.start.Load(), int64(wall-monotonic)
+	if step := time.Duration(before - start); step.Abs() > time.Second && s.start.CompareAndSwap(before, start) {
+		return max(step, 0)
+	}
+	return 0
+}
 
 // checkClock returns the cluster's clock offset, given what one site said. An
 // expiry taken from a wrong clock has every payment rejected or refused. Our own clock may be wrong
@@ -59,7 +90,7 @@ func (c *Client) refine(ctx context.Context, told readings, offset time.Duration
 	if len(slices.DeleteFunc(told.offsets(), tooFar)) >= majority {
 		return offset
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.clockPatience())
 	defer cancel()
 	// The provider pays for each question, so a few come first, to see whether anything is wrong.
 	if nearer := c.bound(ctx, offset, 2*time.Second); nearer != offset {
@@ -95,7 +126,7 @@ func (c *Client) bound(ctx context.Context, offset, reach time.Duration) time.Du
 // arbitrate returns the offset that is nearest to the cluster's agreed time, or the fallback if the cluster cannot say. It asks
 // about payments that were never made, whose expiries lie between the sites' times. Those that the agreed time has passed are expired.
 func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration, fallback time.Duration) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.clockPatience())
 	defer cancel()
 	sorted := slices.Sorted(slices.Values(offsets))
 	candidates := []time.Duration{sorted[0]}
@@ -127,7 +158,7 @@ func (c *Client) noteClock(serverTime int64) {
 	if c.info.Load() == nil { // Dial has yet to choose an offset
 		limit = clockTolerance
 	}
-	if (time.Until(time.Unix(serverTime, 0)) - time.Duration(c.clockOffset.Load())).Abs() > limit {
+	if (time.Until(time.Unix(serverTime, 0)) - c.offset()).Abs() > limit {
 		c.clockInDoubt.Store(true)
 	}
 }
@@ -143,7 +174,7 @@ func (c *Client) followClock(ctx context.Context) {
 	if len(offsets) <= len(c.config.Sites)/2 {
 		return
 	}
-	present, offset := time.Duration(c.clockOffset.Load()), median(offsets)
+	present, offset := c.offset(), median(offsets)
 	if agreeing(offsets, clockTolerance) <= len(c.config.Sites)/2 {
 		offset = c.arbitrate(ctx, offsets, present)
 	}
@@ -184,7 +215,7 @@ func (all readings) correct(offset time.Duration, majority int) time.Duration {
 
 // readClocks returns the sites' times, once a majority of them agree well enough for the admission window, or the time is up.
 func (c *Client) readClocks(ctx context.Context) (told readings) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.clockPatience())
 	defer cancel()
 	sites := c.validators()
 	answers := make(chan *reading, len(sites))

@@ -52,6 +52,9 @@ func startFakeClusterFor(t testing.TB, role protocol.Role) (fakeCluster, client.
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
 	config := client.Config{Network: network, TLS: provider.ClientConfig()}
+	if config.Stateless = t == nil; t != nil {
+		config.StateDir = t.TempDir()
+	}
 	byAddress := make(map[string]*fakeSite)
 	for at, name := range []string{"a", "b", "c", "d", "e"} {
 		node, _ := authority.Issue(role, protocol.Node{Role: role, Site: protocol.Site(at)}.String(), "127.0.0.1")

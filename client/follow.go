@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -130,6 +131,7 @@ func (c *Client) learnValidators(ctx context.Context, limit time.Duration) *api.
 		c.useValidators(func(site Site) []string { return slices.Concat(site.Validators, c.addressesAt(site)) })
 	}
 	majority, held := len(c.config.Sites)/2+1, c.roster.held()
+	began := c.now()
 	agreed, heard := c.mostAgreed(ctx, majority, limit)
 	needed := majority
 	if held == nil {
@@ -138,6 +140,7 @@ func (c *Client) learnValidators(ctx context.Context, limit time.Duration) *api.
 	if heard < majority || len(agreed.versions) < needed {
 		return nil
 	}
+	c.listingTook.Store(int64(c.now() - began))
 	if len(agreed.Validators) == 0 || held != nil && agreed.version() <= held.version() && !held.discredited(c.roster.proven()) {
 		return agreed.InfoResponse
 	}
@@ -316,6 +319,17 @@ func (r *roster) proven() roll.Roll {
 	return r.roll
 }
 
+// settledRoll returns the newest roll if the sites that gave the list have reached its version, and otherwise none.
+// A roll that is ahead of them may be that of a founding which failed, or of thieves, and must not outlast a restart.
+func (r *roster) settledRoll() roll.Roll {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.list == nil || r.list.version() < r.roll.Version || len(r.list.givers) <= money.Sites/2 {
+		return roll.Roll{}
+	}
+	return r.roll
+}
+
 // certificateAt returns the one that was shown at an address, or nil if no connection to it is open.
 func (r *roster) certificateAt(address string) *x509.Certificate {
 	r.mu.Lock()
@@ -397,11 +411,13 @@ func (r *roster) guard(t *http.Transport) {
 	}
 }
 
+var errShutOut = errors.New("has been revoked or replaced")
+
 func (r *roster) enter(conn *rosterConn, certificate *x509.Certificate) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.admits(certificate) {
-		return fmt.Errorf("the certificate of %s has been revoked or replaced", certificate.Subject.CommonName)
+		return fmt.Errorf("the certificate of %s %w", certificate.Subject.CommonName, errShutOut)
 	}
 	r.conns[conn] = certificate
 	return nil

@@ -51,7 +51,7 @@ func (s *listingSite) Coins(ctx context.Context, r *connect.Request[api.CoinsReq
 func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
-	config = client.Config{Network: network, TLS: provider.ClientConfig()}
+	config = client.Config{Network: network, TLS: provider.ClientConfig(), StateDir: t.TempDir()}
 	lie := &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
 	for at := range protocol.Site(protocol.Sites) {
 		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")

@@ -7,18 +7,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/money"
 )
 
 const (
 	// JournalKept is how long a journal keeps a payment, as providers must.
 	JournalKept = 48 * time.Hour
+	// DefaultJournalBytes bounds a journal that nobody has chosen a disk for. It holds about a million retail payments,
+	// and a restore needs only those that came after the backup's last copy.
+	DefaultJournalBytes = 1 << 30
 
 	// journalInterval is the time between tries of a disk that fails, and between looks for payments that wait too long.
 	journalInterval = 40 * time.Millisecond
@@ -57,9 +61,19 @@ type journal struct {
 	failure   error
 }
 
-func openJournal(dir string) (*journal, error) {
-	j := &journal{files: journalFiles{dir: dir}, wanted: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), tried: make(chan struct{})}
-	if err := cmp.Or(os.MkdirAll(dir, 0o700), j.files.start()); err != nil {
+// journalFor returns the journal, if any, for payments that the caller keeps or does not.
+func (c *Client) journalFor(kept bool) *journal {
+	if kept && c.config.Journal == "" {
+		return nil
+	}
+	return c.journal
+}
+
+func openJournal(dir string) (*journal, error) { return openJournalWithin(dir, math.MaxInt64) }
+
+func openJournalWithin(dir string, maxBytes int64) (*journal, error) {
+	j := &journal{files: journalFiles{dir: dir, maxBytes: maxBytes}, wanted: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), tried: make(chan struct{})}
+	if err := cmp.Or(durable.MkdirAll(dir, 0o700), j.files.start()); err != nil {
 		return nil, fmt.Errorf("client: Config.Journal: %w", err)
 	}
 	go j.run()

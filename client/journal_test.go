@@ -210,3 +210,26 @@ func TestTheBytesThatWereConfirmedAreClaimed(t *testing.T) {
 		}
 	})
 }
+
+func TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks(t *testing.T) {
+	const maxBytes, payments = 16 << 10, 200
+	dir := t.TempDir()
+	files := journalFiles{dir: dir, maxBytes: maxBytes}
+	defer files.end()
+	for nonce := range uint64(payments) {
+		j, payment := new(journal), new(journalled(nonce)).Encode()
+		j.add(lineConfirmed, payment)
+		if err := files.write(j.unwritten); err != nil {
+			t.Fatal(err)
+		}
+		os.Chtimes(files.file.Name(), time.Time{}, time.Now().Add(time.Duration(nonce)*time.Second-time.Hour))
+		files.removeOld(payment)
+	}
+	confirmed, lacks := claimedIn(dir, time.Time{})
+	if confirmed[0] || !confirmed[payments-1] || !confirmed[payments-30] || lacks != 1 {
+		t.Errorf("%d of %d are claimed, with %d errors", len(confirmed), payments, lacks)
+	}
+	if _, lacks := claimedIn(dir, time.Now().Add(-time.Minute)); lacks != 0 {
+		t.Error("it lacks payments from after those that were removed")
+	}
+}

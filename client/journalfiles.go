@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/money"
@@ -15,24 +16,32 @@ import (
 const (
 	journalFileSpan = time.Hour
 	journalPattern  = "payments-*.journal"
+	// filesInFullJournal is how many files share a journal's room.
+	filesInFullJournal = 16
+	// trimmedFile holds the time up to which payments have been removed for lack of room.
+	trimmedFile = "trimmed.json"
 )
 
 // journalFiles writes a journal's directory. Each file has one writer.
 type journalFiles struct {
 	dir      string
 	file     *os.File // nil after a failure, since its last line may be torn
+	maxBytes int64    // of all the files
+	written  int64    // to this one
 	openedAt time.Time
 	swept    bool // old files have been removed since this one was opened
 }
 
 // write returns nil once the lines are on disk, in a file that the directory still has.
 func (f *journalFiles) write(lines []byte) error {
-	if f.file == nil || time.Since(f.openedAt) >= journalFileSpan {
+	full := time.Since(f.openedAt) >= journalFileSpan || f.written >= f.maxBytes/filesInFullJournal
+	if f.file == nil || full || f.checkPlace() != nil { // a busier client may have trimmed it
 		if err := f.start(); err != nil {
 			return err
 		}
 	}
 	_, err := f.file.Write(lines)
+	f.written += int64(len(lines))
 	if err = cmp.Or(err, f.file.Sync(), f.checkPlace()); err != nil {
 		f.end()
 	}
@@ -58,7 +67,7 @@ func (f *journalFiles) start() error {
 	if f.file, err = os.CreateTemp(f.dir, journalPattern); err != nil {
 		return err
 	}
-	f.openedAt, f.swept = time.Now(), false
+	f.openedAt, f.written, f.swept = time.Now(), 0, false
 	_ = dir.Sync() // which not every system can do
 	return nil
 }
@@ -86,6 +95,7 @@ func (f *journalFiles) removeOld(confirmed []byte) {
 		return
 	}
 	f.swept = true
+	defer f.trim()
 	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
 	old, resumed := map[string]fs.FileInfo{}, time.Time{}
 	for _, name := range names {
@@ -106,6 +116,27 @@ func (f *journalFiles) removeOld(confirmed []byte) {
 		if info.Size() == 0 || resumed.Sub(info.ModTime()) > journalFileSpan {
 			os.Remove(path) // it only takes room
 		}
+	}
+}
+
+// trim removes the oldest files until the rest fit. It first notes how far they went, so that no claims are taken to cover that time.
+func (f *journalFiles) trim() {
+	var files []fs.FileInfo
+	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(f.dir, name)); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for room := f.maxBytes; len(files) > 0 && files[0].Size() <= room; files = files[1:] {
+		room -= files[0].Size()
+	}
+	if len(files) == 0 || stateDir(f.dir).save(trimmedFile, files[0].ModTime()) != nil {
+		return
+	}
+	for _, info := range files {
+		os.Remove(filepath.Join(f.dir, info.Name()))
 	}
 }
 

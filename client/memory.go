@@ -13,7 +13,7 @@ import (
 )
 
 // ErrLedgerWentBack means that two sites deny a payment which two sites had confirmed to this client, and that no restore explains it.
-// The client then takes no payment, and gives no answers under [WithTwoSites], until the payment is back or the program restarts.
+// The client then takes no payment, and gives no answer that needs two sites, until the payment is back. It remembers that payment in [Config.StateDir].
 var ErrLedgerWentBack = errors.New("the ledger has gone back, or has been founded again: tell the operator")
 
 const (
@@ -37,6 +37,36 @@ func (m *memory) err() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.denial
+}
+
+func (m *memory) lastConfirmed() money.Ref {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.latest
+}
+
+// remembering has a payment's result, on which two sites agree, pass through the memory on its way to done.
+func (c *Client) remembering(payment []byte, done func(Result)) func(Result) {
+	return func(r Result) {
+		if r.Confirmed() {
+			c.noteAnswer()
+			if ref, err := new(money.Payment).Decode(payment); err == nil {
+				c.memory.remember([]money.Ref{ref}, []Result{r})
+			}
+		}
+		done(r)
+	}
+}
+
+// checkEarlierRun asks whether the ledger still has the last payment that an earlier run saw confirmed.
+func (c *Client) checkEarlierRun(ctx context.Context) {
+	c.memory.latest, c.memory.heardAt = loadState[money.Ref](c.state, confirmedFile), -2*suspectSilence
+	if checking := c.noteAnswer(); checking != nil {
+		select {
+		case <-checking.Done():
+		case <-ctx.Done():
+		}
+	}
 }
 
 // remember takes two sites' results, unless it is in doubt whose ledger gave them.
@@ -89,7 +119,7 @@ func (c *Client) checkLedger(ref money.Ref, release func()) {
 	for {
 		ctx, cancel := context.WithTimeout(c.ctx, firstAnswerTimeout)
 		results, err := c.askOutcomes(WithTwoSites(ctx), []money.Ref{ref})
-		if cancel(); err == nil && c.memory.judge(ref.ID(c.config.Network), results[0]) {
+		if cancel(); err == nil && c.memory.judge(ref.ID(c.config.Network), results[0], c.state) {
 			return
 		}
 		select {
@@ -101,14 +131,14 @@ func (c *Client) checkLedger(ref money.Ref, release func()) {
 }
 
 // judge takes what two sites now say of a confirmed payment, and reports whether that ends the check.
-func (m *memory) judge(id money.ID, r Result) (accounted bool) {
+func (m *memory) judge(id money.ID, r Result, state stateDir) (accounted bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
 	case r.Confirmed(), r.Reason == api.Reason_REASON_LOST_IN_RESTORE, r.Reason == api.Reason_REASON_TOO_OLD_TO_SAY:
 		m.checking, m.denial = nil, nil
 	case !isRefusal(r):
-		m.denial = fmt.Errorf("payment %s was confirmed, and two sites now say %q: %w", id, r, ErrLedgerWentBack)
+		m.denial = fmt.Errorf("payment %s was confirmed, and two sites now say %q: %w%s", id, r, ErrLedgerWentBack, state.advice(confirmedFile))
 	}
 	return m.checking == nil
 }

@@ -96,3 +96,15 @@ func TestNoRestorePruningOutageOrSingleLiarStopsAClient(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation(t *testing.T) {
+	withForgetters(t, 5, func(t *testing.T, _ *client.Client, config client.Config, say func(api.Reason)) {
+		say(api.Reason_REASON_EXPIRED)
+		restarted, err := client.Dial(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer restarted.Close()
+		wantOfEveryCall(t, restarted, client.ErrLedgerWentBack)
+	})
+}

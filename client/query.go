@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -37,8 +36,8 @@ type Info struct {
 	// Home is the name of the client's home site.
 	Home string
 
-	// The client's offset, and what that was when this copy was made.
-	offset     *atomic.Int64
+	// The client, and what its offset was when this copy was made.
+	client     *Client
 	offsetThen time.Duration
 }
 
@@ -55,8 +54,8 @@ func (i Info) Steer(p *money.Payment) money.Ref {
 // middle of the admission window, to allow for clocks that differ. If either
 // clock is set, then it follows within seconds, however long ago Info was called.
 func (i Info) Expiry() int64 {
-	if i.offset != nil {
-		i.ClockOffset += time.Duration(i.offset.Load()) - i.offsetThen
+	if i.client != nil {
+		i.ClockOffset += i.client.offset() - i.offsetThen
 	}
 	// The half is rounded up, since the time is rounded down both by the site that tells it and here.
 	return time.Now().Add(i.ClockOffset + (i.AdmissionWindow / 2).Round(time.Second)).Unix()
@@ -64,8 +63,8 @@ func (i Info) Expiry() int64 {
 
 // Info returns the terms that the cluster gave at Dial, and the latest format, key version, successor and clock offset. If it turns out that revoked validators gave them, the true ones take their place.
 func (c *Client) Info() Info {
-	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
-	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
+	info, offset := *c.info.Load(), c.offset()
+	info.ClockOffset, info.client, info.offsetThen = offset, c, offset
 	info.ClockLead, info.Lineage = time.Duration(c.leads.agreed.Load()), c.lineage.Load()
 	return info
 }
@@ -106,14 +105,14 @@ func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
 }
 
 // Outcomes returns what became of each payment, and changes nothing. Any result
-// may be "try again": it asks other sites only if the first is late or fails.
+// may be "try again", as it is where no two sites agree.
 func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
 	ask := c.outcomes.ask
-	if wantsTwoSites(ctx) {
+	if c.wantsTwoSites(ctx) {
 		ask = c.agreedOutcomes
 	}
 	results, err := ask(ctx, refs)
-	if err := c.journal.keepOutcomes(ctx, refs, results); err != nil {
+	if err := c.journalFor(callerKeeps(ctx)).keepOutcomes(ctx, refs, results); err != nil {
 		return nil, err
 	}
 	return results, err
@@ -141,7 +140,7 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
-	if wantsTwoSites(ctx) {
+	if c.wantsTwoSites(ctx) {
 		return askSameLedger(ctx, c, c.agreement.coins, coins)
 	}
 	return c.coins.ask(ctx, coins)
@@ -185,7 +184,7 @@ func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c
 		question := func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) }
 		var answers []Answer
 		var err error
-		if wantsTwoSites(ctx) {
+		if c.wantsTwoSites(ctx) {
 			answers, err = askTwo(ctx, c, len(chunk), bytes, question)
 		} else {
 			answers, err = askInTurn(ctx, c, sender.SilentAfter, bytes, question)

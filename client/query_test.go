@@ -61,7 +61,7 @@ func (stub) Outcomes(_ context.Context, r *connect.Request[api.OutcomesRequest])
 }
 
 func stubbed(t *testing.T, sites ...[]stub) *Client {
-	c := &Client{ctx: t.Context(), epoch: time.Now()}
+	c := &Client{ctx: t.Context(), epoch: time.Now(), config: Config{OneSite: true}}
 	c.questions.room = &c.counters.QuestionBytes
 	all := make([][]validator, len(sites))
 	for i, site := range sites {

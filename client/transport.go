@@ -79,21 +79,26 @@ type distant struct{}
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// sharedDialer remembers the validators' addresses for all the clients of a process, so a new one can start when no name server is left.
-var sharedDialer = dial.New(nil, nil)
+// dialers has one *[dial.Dialer] for each [stateDir], which all the clients of a process share.
+var dialers sync.Map
 
-func dialByDefault(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	return sharedDialer.DialContext(ctx, network, address)
+// defaultDial remembers the validators' addresses, so that a client can start when no name server is left.
+func defaultDial(state stateDir) dialFunc {
+	var save func(dial.Hosts)
+	if state != "" {
+		save = func(hosts dial.Hosts) { _ = state.save(addressesFile, hosts) } // a failure costs only a look-up
+	}
+	shared, _ := dialers.LoadOrStore(state, dial.New(loadState[dial.Hosts](state, addressesFile), save))
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return shared.(*dial.Dialer).DialContext(ctx, network, address)
+	}
 }
 
-func dialer(dial dialFunc) dialFunc {
-	if dial == nil {
-		dial = dialByDefault
-	}
+func dialer(open dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := open(dial.Patiently(ctx), network, address) // other sites are asked meanwhile
 		tcp, ok := conn.(*net.TCPConn)
 		if err != nil || !ok {
 			return conn, err

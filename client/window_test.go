@@ -17,7 +17,7 @@ import (
 
 // fiveSites returns a client that has no connections, and so much room for its questions.
 func fiveSites(t *testing.T, room int64) *Client {
-	c := &Client{ctx: t.Context(), epoch: time.Now()}
+	c := &Client{ctx: t.Context(), epoch: time.Now(), config: Config{OneSite: true}}
 	var sites [][]validator
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		sites, c.config.Sites = append(sites, []validator{{site: name}}), append(c.config.Sites, Site{Name: name})

@@ -65,7 +65,7 @@ var errUnchecked = errors.New("the cluster has yet to say whether this wallet is
 // leave sends a mark, and succeeds once two sites say that the cluster has it.
 func (m marks) leave(ctx context.Context, p money.Payment) error {
 	p.Sign(m.key)
-	if _, err := m.cluster.Submit(ctx, p.Encode()); err != nil {
+	if _, err := submitKept(ctx, m.cluster, p.Encode()); err != nil {
 		return err
 	}
 	reasons, err := m.ask(ctx, p)

@@ -20,6 +20,14 @@ import (
 // nextAddressAfter is how long one address is tried alone, as in RFC 8305.
 const nextAddressAfter = timing.Repeat
 
+type patientKey struct{}
+
+// Patiently returns a context under which a dial whose saved addresses all refuse waits for its name's first look-up, since the host
+// may have moved. If the node and the name server are both down, the failure comes that much later. So it suits a caller that tries other nodes meanwhile.
+func Patiently(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, true)
+}
+
 // DialContext is like [net.Dialer.DialContext].
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	name, port, err := net.SplitHostPort(address)
@@ -32,6 +40,8 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if asked.first { // what was saved may be months old, and a command may dial only once
 		asked.awaitBriefly(ctx)
 	}
+
+	patient := asked.first && ctx.Value(patientKey{}) != nil
 
 	type attempt struct {
 		ip   netip.Addr
@@ -59,7 +69,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 					}
 				}
 			}()
-		} else if len(failures) == len(tried) && (len(tried) > 0 || answered == nil) {
+		} else if len(failures) == len(tried) && (len(tried) > 0 && !patient || answered == nil) {
 			return nil, cmp.Or(errors.Join(failures...), asked.failure(name))
 		}
 		select {

@@ -157,3 +157,18 @@ func TestFalseNamesDoNotCrowdOutOneThatHasWorked(t *testing.T) {
 		expectDial(t, d, "a1", old, 0)
 	})
 }
+
+func TestAFirstDialFindsAMovedHostThoughItsOldAddressRefuses(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.Store("name server", moved)
+		n.Store(old, refuses)
+		n.Store(moved, accepts)
+		ctx, cancel := context.WithTimeout(Patiently(t.Context()), time.Second)
+		defer cancel()
+		ip := netip.MustParseAddr(old)
+		conn, err := n.dialer(Hosts{"a1": {[]netip.Addr{ip}, ip}}, nil, 2*briefly).DialContext(ctx, "tcp", "a1:7400")
+		if got, _ := conn.(connTo); got.ip != moved {
+			t.Errorf("reached %q: %v", got.ip, err)
+		}
+	})
+}

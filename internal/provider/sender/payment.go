@@ -31,6 +31,9 @@ type Payment struct {
 	stream *Stream
 	number uint64
 
+	twoSites bool        // see second.go
+	heard    siteAnswers // that no retry would improve
+
 	probe     bool          // it has been sent to every validator
 	repeat    bool          // it is only a probe: the copy of a payment that is confirmed
 	settledAt time.Duration // when the first final answer came, or Never

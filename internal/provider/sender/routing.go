@@ -44,6 +44,8 @@ const (
 	// urgentAfter is the wait beyond which a payment leaves any validator that gets no new ones.
 	// An election is over sooner, and the two seconds leave no time to be thrifty.
 	urgentAfter = 3 * lateAfter
+	// overtakenAfter is how far one of a validator's streams may fall behind another. It outlasts a packet that is lost twice.
+	overtakenAfter = 2 * lateAfter
 	// stallAfter is the gap between ticks which shows that we, not the sites, were away.
 	stallAfter = api.HeartbeatInterval
 )
@@ -55,13 +57,14 @@ type Validator struct {
 	probes       []*Payment    // that it has yet to answer
 	trustedAfter time.Duration // the end of its probation
 	settledAt    time.Duration // when it last gave a final answer
+	readSent     time.Duration // when the newest batch that it has read was sent
 	patience     time.Duration // see [gauge.patience], as it was then
 	failing      bool          // it has given no final answer since it last failed
 
 	// These are renewed at each tick.
 	delay  time.Duration // the longest of its streams; see [transit.delay]
 	reads  bool          // it has lately read a batch, so that delay is known
-	stream *Stream       // one that can take a batch, or nil
+	stream *Stream       // the most prompt that can take a batch, or nil
 	lag    time.Duration
 }
 
@@ -72,6 +75,10 @@ func NewValidator(home bool) *Validator { return &Validator{home: home} }
 // reach a leader. It counts as far behind until some payment settles there, and is then on probation.
 func (r *Validator) fail(now time.Duration) {
 	r.failing, r.trustedAfter = true, now+Probation
+}
+
+func (r *Validator) hasBetterStream() bool {
+	return r.delay > lateAfter && r.stream != nil && len(r.stream.transit.batches) == 0
 }
 
 // answered takes the validator's answer to any payment.
@@ -160,10 +167,12 @@ func (r *router) measure() {
 	}
 	troubled := false
 	for _, s := range r.streams {
-		if s.canSend(r.now) {
+		if other := s.record.stream; s.canSend(r.now) && (other == nil || s.transit.delay(r.now) <= other.transit.delay(r.now)) {
 			s.record.stream = s
 		}
-		s.record.delay = max(s.record.delay, s.transit.delay(r.now))
+		if !s.overtaken() {
+			s.record.delay = max(s.record.delay, s.transit.delay(r.now))
+		}
 		s.record.reads = s.record.reads || r.now-s.transit.readAt <= 2*lateAfter
 		troubled = troubled || s.older(r.now-lateAfter) != nil
 	}
@@ -227,16 +236,19 @@ func (r *router) homeFirst() *Stream {
 	r.turn++
 	if len(r.homes) > 0 {
 		if s := r.homes[r.turn%len(r.homes)].stream; s != nil && r.excess(s) <= slack {
-			if s := r.pick(slack, true); s != nil {
+			if s := r.pick(slack, atHome); s != nil {
 				return s
 			}
 		}
 	}
-	return r.pick(slack, false)
+	return r.pick(slack, atAnySite)
 }
 
 // anywhere picks the stream for payments that have been sent before.
-func (r *router) anywhere() *Stream { return r.pick(r.slack(), false) }
+func (r *router) anywhere() *Stream { return r.pick(r.slack(), atAnySite) }
+
+func atHome(s *Stream) bool  { return s.record.home }
+func atAnySite(*Stream) bool { return true }
 
 func (r *router) slack() time.Duration { return upTo(r.random, tolerance) }
 
@@ -244,13 +256,13 @@ func upTo(random Random, d time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(d)))
 }
 
-// pick returns the least busy stream of those that have room for a batch, and lag by no
+// pick returns the least busy stream of those that are wanted, have room for a batch, and lag by no
 // more than slack beyond what is usual. If there is none it returns nil.
-func (r *router) pick(slack time.Duration, onlyHome bool) (best *Stream) {
+func (r *router) pick(slack time.Duration, wanted func(*Stream) bool) (best *Stream) {
 	first := int(r.random.Int64N(int64(len(r.streams) + 1))) // breaks ties
 	for i := range r.streams {
 		s := r.streams[(first+i)%len(r.streams)]
-		if (s.record.home || !onlyHome) && s.canSend(r.now) && r.excess(s) <= slack && (best == nil || s.unanswered < best.unanswered) {
+		if wanted(s) && s.canSend(r.now) && r.excess(s) <= slack && (best == nil || s.unanswered < best.unanswered) {
 			best = s
 		}
 	}
@@ -258,14 +270,16 @@ func (r *router) pick(slack time.Duration, onlyHome bool) (best *Stream) {
 }
 
 // probe sends a payment to every validator that does not have it in flight, and returns
-// the number of copies. None of them is relied on.
+// the number of copies. None of them is relied on. If one of a validator's streams may have ceased to deliver, an idle one gets a copy anyway.
 func (r *router) probe(p *Payment) (copies int) {
+	if len(p.heard) > 0 {
+		p.settledAt = Never // lags count from the first answer to these copies
+	}
 	p.probe, r.nextProbe = true, r.now+max(probeInterval, time.Duration(len(r.records))*TickInterval)
 	for _, v := range r.records {
-		if slices.Contains(v.probes, p) {
-			continue
-		}
-		if p.stream == nil || v != p.stream.record {
+		probed := slices.Contains(v.probes, p)
+		inFlight := probed || p.stream != nil && v == p.stream.record
+		if !inFlight || v.hasBetterStream() {
 			if v.stream == nil || !v.stream.canSend(r.now) {
 				continue
 			}
@@ -273,7 +287,9 @@ func (r *router) probe(p *Payment) (copies int) {
 			v.stream.send(r.now, &api.SubmitStreamRequest{Payments: [][]byte{p.raw}, AgeMs: p.ageMS(r.now)})
 			copies++
 		}
-		v.probes = append(v.probes, p)
+		if !probed {
+			v.probes = append(v.probes, p)
+		}
 	}
 	return copies
 }

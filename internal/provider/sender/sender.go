@@ -10,6 +10,8 @@
 //     The client's questions get the room that is left.
 //   - Every copy after a payment's first comes out of one budget, which final answers fill (budget.go).
 //     A payment that was refused for lack of room may instead take the place of a new one, which then waits.
+//
+// A payment that needs two sites' word also goes to a second site, once the first has answered (second.go).
 package sender
 
 import (
@@ -58,6 +60,7 @@ type Sender struct {
 	alarms   alarms
 	backOffs backOffs
 	moved    byAge // taken off a stream, so older than any in fresh
+	seconds  []*secondQueue
 	fresh    queue
 	arrived  int // in fresh, since the last tick
 	budget   budget
@@ -133,6 +136,7 @@ func (d *Sender) Handle(now time.Duration, e Event) {
 			received = max(received, number+1)
 		}
 		d.window.delivered += float64(e.From.transit.arrived(now, received))
+		e.From.record.readSent = max(e.From.record.readSent, e.From.transit.readSent)
 	}
 }
 
@@ -151,17 +155,23 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	if result.Confirmed() && d.now <= d.probeUntil && !p.finished && len(p.raw) <= maxProbeBytes {
 		d.confirmed = p.raw
 	}
-	if p.observe != nil {
+	news := !p.heard.has(result.Site)
+	ends := !result.WorthRetrying() && p.believes(result)
+	if p.observe != nil && (ends || result.WorthRetrying()) {
 		p.observe(result)
 	}
 	s.record.answered(d.now, p, result)
 	if !result.WorthRetrying() {
 		s.record.patience = d.budget.gauge.patience(d.now)
 		p.settledAt = min(p.settledAt, d.now)
-		if !p.finished {
+		if !p.finished && news {
 			d.budget.earn(d.now, p)
 		}
-		d.finish(p, result)
+		if ends {
+			d.finish(p, result)
+		} else if s.carries(p, number) {
+			d.awaitSecond(p)
+		}
 		return
 	}
 	d.counters.TryAgains.Add(1)
@@ -196,6 +206,7 @@ func (d *Sender) Tick(now time.Duration) {
 	}
 	elapsed = min(elapsed, stallAfter)
 	d.window.measure(&d.router, elapsed, d.limits.BatchBytes)
+	d.sendSeconds()
 	d.moved.oldest(math.MaxInt, func(q *queue, limit int) int { return d.send(q, limit, d.homeFirst) })
 	// Retries go to any site, as the trouble may be at home.
 	retry := func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) }
@@ -245,7 +256,7 @@ func (d *Sender) watch(s *Stream) {
 		s.record.fail(d.now)
 	}
 	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
-	silent := gone || s.transit.overdue(d.now) > 0
+	silent := gone || s.unread(d.now)
 	excess := d.excess(s) - patience
 	if d.now-s.record.settledAt <= lateAfter && !d.clogged(s) {
 		excess -= (d.budget.gauge.meanWait - d.budget.gauge.shortest) / 2 // in a backlog its payments wait at the leader, and so would their copies
@@ -329,19 +340,26 @@ func (d *Sender) send(q *queue, limit int, pick func() *Stream) int {
 	return limit
 }
 
-func (d *Sender) sendBatch(s *Stream, q *queue, limit int) int {
+// sendBatch returns how many payments it has taken from q. One that the stream's site has answered already goes to another.
+func (d *Sender) sendBatch(s *Stream, q *queue, limit int) (taken int) {
 	batch := &api.SubmitStreamRequest{Payments: make([][]byte, 0, min(limit, len(*q)))}
-	for size := 0; len(batch.Payments) < limit && size < d.window.batchBytes(d.limits.BatchBytes); q.drop() {
+	for size := 0; taken < limit && size < d.window.batchBytes(d.limits.BatchBytes); q.drop() {
 		p := q.peek()
 		if p == nil {
 			break
+		}
+		if taken++; p.heard.has(s.site) {
+			d.awaitSecond(p)
+			continue
 		}
 		p.stream, p.number = s, s.noteSent(d.now, p)
 		batch.AgeMs = max(batch.AgeMs, p.ageMS(d.now))
 		batch.Payments = append(batch.Payments, p.raw)
 		size += len(p.raw)
 	}
-	d.window.room -= s.send(d.now, batch)
+	if len(batch.Payments) > 0 {
+		d.window.room -= s.send(d.now, batch)
+	}
 	d.counters.Copies.Add(uint64(len(batch.Payments)))
-	return len(batch.Payments)
+	return taken
 }

@@ -31,8 +31,9 @@ type model struct {
 	patience            time.Duration // of the payments that run offers; zero for ever
 	// luck is the most that chance adds to the burst that limit allows. With none, the
 	// first site to be served takes all the room that the sites share.
-	luck   time.Duration
-	uplink *uplink // or nil, for one without a limit
+	luck     time.Duration
+	twoSites bool    // must agree on each payment
+	uplink   *uplink // or nil, for one without a limit
 }
 
 type modelSite struct {
@@ -105,6 +106,7 @@ func (m *model) pay(raw []byte, deadline time.Duration) {
 	p.done = func(r api.Result) {
 		m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born})
 	}
+	p.twoSites = m.twoSites
 	m.counters.Pending.Add(1)
 	m.counters.PendingBytes.Add(p.Bytes())
 	m.Accept([]*Payment{p})

@@ -51,7 +51,16 @@ func (s *Stream) silence(now time.Duration) time.Duration { return now - time.Du
 
 // inTouch reports whether the validator is heard, and reads what it is sent.
 func (s *Stream) inTouch(now time.Duration) bool {
-	return s.silence(now) <= SilentAfter && s.transit.overdue(now) <= 0
+	return s.silence(now) <= SilentAfter && !s.unread(now)
+}
+
+// unread reports whether the stream has ceased to deliver.
+func (s *Stream) unread(now time.Duration) bool { return s.transit.overdue(now) > 0 || s.overtaken() }
+
+// overtaken reports whether the validator has read, from another stream, a batch that left well after this one's next was due.
+// It is then not short of cores, and so has no need of the time that [transit.overdue] spares it.
+func (s *Stream) overtaken() bool {
+	return len(s.transit.batches) > 0 && s.record.readSent > s.transit.due()+overtakenAfter
 }
 
 func (s *Stream) canSend(now time.Duration) bool { return s.inTouch(now) && s.link.HasRoom() }

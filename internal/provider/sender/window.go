@@ -13,6 +13,7 @@ type transit struct {
 	bytes     int
 	roundTrip time.Duration // the least time in which it has learnt that a batch was read, or 0
 	readAt    time.Duration // when it last learnt that
+	readSent  time.Duration // and when that batch was sent
 }
 
 type sentBatch struct {
@@ -30,6 +31,7 @@ func (t *transit) add(now time.Duration, end uint64, bytes int) {
 func (t *transit) arrived(now time.Duration, copies uint64) (bytes int) {
 	for ; len(t.batches) > 0 && t.batches[0].end <= copies; t.batches = t.batches[1:] {
 		bytes, t.readAt = bytes+t.batches[0].bytes, now
+		t.readSent = t.batches[0].sent
 		took := now - t.batches[0].sent
 		if t.roundTrip == 0 || took < t.roundTrip {
 			t.roundTrip = took
@@ -53,8 +55,13 @@ func (t *transit) overdue(now time.Duration) time.Duration {
 	if len(t.batches) == 0 {
 		return 0
 	}
+	return now - t.due() - Probation
+}
+
+// due returns when the next batch will have crossed that link.
+func (t *transit) due() time.Duration {
 	next := t.batches[0]
-	return now - max(next.sent, t.readAt) - Probation - lateAfter*time.Duration(next.bytes)/time.Duration(LeastWindowBytes)
+	return max(next.sent, t.readAt) + lateAfter*time.Duration(next.bytes)/time.Duration(LeastWindowBytes)
 }
 
 // A window holds so many batches. None of a batch counts as delivered until all of it is, so that must be many.
