@@ -156,3 +156,37 @@ func TestAStrangerThatSendsAByteAtATimeGetsFewReads(t *testing.T) {
 		}
 	})
 }
+
+// nextTicket is that of the next connection.
+type nextTicket struct{ holder string }
+
+func (n *nextTicket) HolderOf([]byte) string { return n.holder }
+
+func TestAFloodFromManyAddressesDisplacesNoProvider(t *testing.T) {
+	for name, test := range map[string]struct {
+		known               bool
+		providers, flooders string // tickets
+	}{
+		"with a ticket":                   {false, " bank", ""},
+		"at a known address":              {true, "", ""},
+		"though the flood has its ticket": {true, " bank", " bank"},
+	} {
+		ticket := &nextTicket{test.providers}
+		withPort(t, Limits{Strangers: 64, Admitted: 4, Tickets: ticket}, func(t *testing.T, p *port) {
+			if test.known {
+				p.dial(t, "10.0.0.1").Admit("bank", nil)
+			}
+			var handshaking []*Conn
+			for range 5 {
+				handshaking = append(handshaking, p.dial(t, "10.0.0.1"))
+			}
+			ticket.holder = test.flooders
+			for i := range 1000 {
+				p.dial(t, net.IP{10, 1, byte(i >> 8), byte(i)}.String())
+			}
+			if open := countOpen(handshaking...); open != len(handshaking) {
+				t.Errorf("a provider %s has %d of its %d connections left", name, open, len(handshaking))
+			}
+		})
+	}
+}
