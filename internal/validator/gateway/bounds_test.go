@@ -135,3 +135,16 @@ func TestCallersThatHoldMuchLeaveAnotherOnlyItsSureShare(t *testing.T) {
 		t.Errorf("one more got %v", err)
 	}
 }
+
+func TestOneCallerCannotUseUpASmallValidatorsMemory(t *testing.T) {
+	const callBytes, collectorsFactor = 64 << 10, 2
+	config := newRig(t).config
+	config.MemoryBytes = 1 << 30
+	pools, hoarder := New(config).callers.pools, newAccount()
+	for pools.multiplexed.Take(&hoarder.multiplexed, 1) || pools.calls.Take(&hoarder.calls, 1) {
+	}
+	held := hoarder.multiplexed.Load()*receiveWindowBytes + hoarder.calls.Load()*callBytes + maxCallBytes
+	if collectorsFactor*uint64(held) > config.MemoryBytes/2 || hoarder.multiplexed.Load() < pools.multiplexed.Sure {
+		t.Errorf("it holds %d MiB, on %d connections", held>>20, hoarder.multiplexed.Load())
+	}
+}

@@ -108,5 +108,5 @@ func TestAPaymentThatHasChangedIsNotAskedAbout(t *testing.T) {
 	must(w.checker.Add(r.payment().Encode(), nil))
 	swaps, _ := w.checker.Verify(1)
 	swaps[0].Expiry ^= 1 << 30
-	r.refuseDust([]protocol.Swap{swaps[0]}, nil)
+	r.refuseUnlessSettled([]protocol.Swap{swaps[0]}, nil)
 }

@@ -54,7 +54,7 @@ func dustAdded(p *money.Payment) int {
 }
 
 // keptFrom returns the part of a ration that a payment of some value must leave. A validator cannot tell a provider's
-// customers apart, and one of them can split and merge the same money without end. But it cannot move more than it has.
+// customers apart but by their keys (payers.go), and one of them can split and merge the same money without end. But it cannot move more than it has.
 // So half of the ration is kept in equal parts, one for each doubling of the value up to 2^32 units.
 func keptFrom(value uint64) float64 {
 	const doublings = 32
@@ -76,12 +76,14 @@ type ration struct {
 	perDay    float64
 	coins     intake.Bucket
 	open      map[protocol.Ref]charge
+	payers    payers
 	swept     time.Time
 	confirmed uint64 // coins, for the report
 }
 
 type charge struct {
 	coins  int
+	payer  payerSlot
 	copies int // that await their answers here
 	// abandoned is when a copy last went without an answer, so that it may yet settle. It is zero if none has.
 	abandoned time.Time
@@ -96,8 +98,8 @@ func (r *ration) set(perDay float64, now time.Time) {
 }
 
 // take reports whether a copy of a payment may be submitted. No payment gets more than half of what is left,
-// nor any of the part that is kept for payments of greater value.
-func (r *ration) take(ref protocol.Ref, coins int, value uint64, now time.Time) bool {
+// nor any of the part that is kept for payments of greater value, or for other payers.
+func (r *ration) take(ref protocol.Ref, coins int, value uint64, payer payerSlot, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c, charged := r.open[ref]
@@ -106,8 +108,12 @@ func (r *ration) take(ref protocol.Ref, coins int, value uint64, now time.Time) 
 		if float64(coins) > min(left/2, left-r.perDay*keptFrom(value)) || len(r.open) == maxOpenCharges {
 			return false
 		}
+		if left-float64(coins) < payerLeaves*(r.payers.used(payer, now)+float64(coins)) {
+			return false
+		}
 		r.coins.Spend(float64(coins), now)
-		c.coins = coins
+		r.payers.add(payer, coins, now)
+		c.coins, c.payer = coins, payer
 	}
 	c.copies++
 	r.open[ref] = c
@@ -151,6 +157,7 @@ func (r *ration) end(ref protocol.Ref, answer protocol.Answer) {
 		r.confirmed += uint64(c.coins)
 	} else {
 		r.coins.Spend(-float64(c.coins), time.Time{})
+		r.payers.giveBack(c.payer, c.coins)
 	}
 }
 
@@ -188,14 +195,14 @@ func (r *ration) report() uint64 {
 // chargeDust reports whether the provider's ration allows a payment that adds dust.
 func (g *Gateway) chargeDust(t ticket, ref protocol.Ref) bool {
 	r, now := &t.submission().account.ration, time.Now()
-	if overdue := r.overdue(now, time.Duration(g.config.Cluster.Genesis.AdmissionWindowSeconds)*time.Second); overdue != nil {
+	if overdue := r.overdue(now, g.admissionWindow()); overdue != nil {
 		g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { r.learn(overdue[i], a) })
 	}
-	return r.take(ref, t.dust, t.value, now)
+	return r.take(ref, t.dust, t.value, t.payer, now)
 }
 
-// refuseDust refuses payments for which the ration has no room. It first asks whether they have settled already, since a copy adds nothing.
-func (g *Gateway) refuseDust(swaps []protocol.Swap, tickets []ticket) {
+// refuseUnlessSettled gives payments their tickets' refusals. It first asks whether they have settled already, since a copy adds nothing.
+func (g *Gateway) refuseUnlessSettled(swaps []protocol.Swap, tickets []ticket) {
 	type outcome struct {
 		index  int
 		answer protocol.Answer
@@ -223,8 +230,11 @@ gathering:
 			g.settled(t, refs[i], answer)
 		} else {
 			g.queue.Await(t.job, -int(t.price()))
-			t.submission().account.Limited.Add(1)
-			t.answer(api.Reason_REASON_RATE_LIMITED)
+			if t.refusal == api.Reason_REASON_RATE_LIMITED {
+				t.submission().account.Limited.Add(1)
+			}
+			guard.Check(t.refusal.Answer() == api.Answer_ANSWER_TRY_AGAIN)
+			t.answer(t.refusal)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	for i := range outcomes {
 		ref := protocol.Ref{Expiry: int64(i)}
 		for _, answer := range []protocol.Answer{protocol.Unavailable, protocol.Overloaded} {
-			r.take(ref, 100, 1<<32, now)
+			r.take(ref, 100, 1<<32, 0, now)
 			r.answered(ref, answer, now)
 		}
 	}
@@ -64,7 +64,7 @@ func TestOneCustomerCannotUseUpItsProvidersPayrolls(t *testing.T) {
 			coins = coins * 3 / 4
 		}
 	}
-	if got := r.streamAll([][]byte{r.split(500, 200_000).Encode()})[0]; got != api.Reason_REASON_SETTLED {
+	if got := r.streamAll([][]byte{paidBy(anotherPayer(), r.split(500, 200_000)).Encode()})[0]; got != api.Reason_REASON_SETTLED {
 		t.Errorf("after %d coins of dust, a payroll got %v", r.account().ration.report(), got)
 	}
 }
