@@ -186,6 +186,11 @@ func TestAClientLeavesAFalseListOnceAnHonestSiteAnswers(t *testing.T) {
 					t.Fatal("the client still asks the thieves, or nobody")
 				}
 			}
+			for range 50 { // the false addresses are still in use, beside the true ones
+				if _, err := c.Coins(t.Context(), money.Coin{}); err != nil {
+					t.Fatal(err)
+				}
+			}
 			if asked() == 0 {
 				t.Error("the client never took the false list")
 			}
