@@ -143,7 +143,8 @@ const (
 	// The first byte is 3 or more, which names a later format of payments that this validator does not take yet.
 	// Unless the cluster is being upgraded to that format, the bytes are not a payment.
 	Reason_REASON_FORMAT_NOT_IN_USE Reason = 408
-	// A coin names a key version that is not in use yet, as far as this validator knows. Give new outputs the one that Info names.
+	// A coin names a key version that is not in use yet, as far as this validator knows, or an output names
+	// one that was replaced over an hour ago. Give new outputs the one that Info names.
 	Reason_REASON_KEY_VERSION_NOT_IN_USE Reason = 409
 )
 

@@ -24,10 +24,10 @@ The first answer after a silence takes one more question, and up to a second lon
 
 ## What is left
 
-- A client forgets at a restart, which `TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation` shows. So single commands are not guarded, nor is a client that never asks two sites.
+- A client now saves that payment each second, and checks it in `Dial` (`TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation`). One that is stateless, as the commands are, still forgets at a restart, and one that never asks two sites is not guarded.
 - Payments that were sent before the check can settle in the wrong ledger, and the client goes on repeating them.
 - If the check has no verdict within a second, answers pass until it has.
-- It covers only the payment with the latest expiry, which need not be the last confirmed, and so one coordinator. Validators check nothing.
+- It covers only the payment with the latest expiry, which need not be the last confirmed, and so one coordinator. Validators now [check too](1381-validator-acts-on-a-ledger-that-went-back.md).
 
 ## Attack
 

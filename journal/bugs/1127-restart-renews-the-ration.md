@@ -17,6 +17,9 @@ We did not start each ration nearly empty, which would refuse honest payrolls fo
 
 A crash forgets up to a second's use, and the payments that were under way. A move or a new disk forgets all of it. The two free coins of each payment, which are the other half of K46, are still bounded only by the rate limit.
 
+Those have no cure within the published prices. An honest bank's purchases each add a coin or two, which merchants merge through other providers, and shards cannot say who made a coin.
+So a validator sees the same payments from that bank as from one that fills the shards, and must settle the bank's up to its rate limit. `TestAProviderCannotFillTheShardsTwoCoinsAtATime` shows it, and fails.
+
 ## Tests
 
 `TestARestartGrantsNoFreshRation` and `TestARationIsEarnedWhileItsValidatorIsDown`.

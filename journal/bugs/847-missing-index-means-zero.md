@@ -1,6 +1,6 @@
 # 847. `Coins` answers about another coin if a question leaves out `index` or `keyVersion`
 
-Open. 2027-01-09. K5, left open by bug 208.
+Mended for `keyVersion` in JSON. The rest has no cure. 2027-01-09. K5, left open by bug 208.
 
 ## How it showed
 
@@ -12,13 +12,17 @@ Protobuf cannot tell a missing number from 0.
 
 ## Fix
 
-None. The released manual says that a missing field means 0, and generated clients leave zeros out, in JSON too. So demanding the fields would refuse sound calls.
-Trying every index would call a spent coin unspent, if its payment made another of the same value. The two questions are the same bytes, so only a new call could tell them apart.
+A payment makes one coin at each index. So if a JSON question names no key version, and the coin is absent under 0, the validator looks under each later version. If it is there, the answer is "try again".
+"Unspent" would pass a receipt whose version was falsified, and an error would fail the other coins of the call. No question about a coin that ever existed gets another answer than before.
+
+**The index has no cure.** Take a payment whose outputs 0 and 1 have one owner and value, of which 0 is spent, and another whose output 1 is the same but whose output 0 was somebody else's.
+The released manual lets a caller ask about the first's output 0 with no index, and generated clients do, so the answer must be "absent". A caller who forgets the index of the second's output 1 asks in the same words.
+The shards hold only hashes of unspent coins, so every look-up that the validator can form has the same result in both cases. In protobuf's own encoding a missing version is likewise the same bytes as 0, which released wallets send and must hear "absent" for.
 
 ## Tests
 
-`TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` shows it, and fails.
+`TestAQuestionThatLacksItsKeyVersionIsNotAnsweredAbsent`. `TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` shows the rest, and fails.
 
 ## Cost
 
-None.
+After a new coin key, an absent coin with no version costs a question and a round for each version. A coin that was never made, but for a twin of a later version, gets "try again" until the caller writes `"keyVersion": 0`. JSON questions about coins are read twice.

@@ -1,6 +1,6 @@
 # 900. The Go client's journal loses confirmed payments
 
-Mended, for a client that has a journal. 2027-01-09. X33 and K9 in the list of 1bac1a95.
+Mended, for a client that has a disk. 2027-01-09. X33 and K9 in the list of 1bac1a95.
 
 ## How it showed
 
@@ -35,10 +35,12 @@ A file goes only after a confirmation, and only if it is 48 hours old both by th
 With a journal, each confirmation waits for one or two syncs of its disk. Most payments are written twice, which doubles the files, and one that is rejected after 40 ms is claimed as unanswered.
 `wallet claims --journal` decodes the whole journal two to four times. A client without a journal is unchanged.
 
-## What is left
+## The default
 
-A client keeps no journal unless `Config.Journal` is set. Refusing to send without one would stop every program that keeps its own bytes, as the released manual allows.
-A directory by default would stop those that have no home, and write gigabytes an hour unasked. Neither has been built, so this half of K9 is open.
+A client kept no journal unless `Config.Journal` was set. It now keeps one of up to 1 GiB in the user's state directory, unless its caller says that it keeps the bytes, as the wallet does. [The options](../client-defaults.md).
+The tests are `TestAClientKeepsAJournalByDefault` and `TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks`. A program that sets nothing now waits for a sync, keeps payments unencrypted in its home, and sends nothing while that disk is full.
+
+A program with no writable home logs so, and has no journal: it has nowhere to put one, and to refuse would stop programs that the released manual allows (`TestAProgramWithNoHomeStillPays`). A container's home may not outlast it.
 
 ## Attack
 

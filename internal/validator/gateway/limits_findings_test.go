@@ -5,6 +5,8 @@ package gateway
 import (
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 )
@@ -27,5 +29,20 @@ func TestAProviderCannotFillTheShardsTwoCoinsAtATime(t *testing.T) {
 	}
 	if r.streamAll(purchases); r.core.count() == len(purchases) {
 		t.Errorf("with a ration of 100 coins, it added %d", freeCoins*r.core.count())
+	}
+}
+
+// Bug 1389. Each guess is the question that the coin's owner would ask.
+func TestNobodyCanGuessTheValueOfAnothersCoin(t *testing.T) {
+	r := newRig(t)
+	p, guesses := r.payment(), new(api.CoinsRequest)
+	r.expect("the payment", p, api.Reason_REASON_SETTLED)
+	for value := range uint64(100) {
+		guesses.Coins = append(guesses.Coins, api.NewCoin(money.Coin{Payment: p.ID(), Output: money.Output{Owner: payer.Owner(), Value: 1 + value}}))
+	}
+	for i, state := range must(r.provider().Coins(t.Context(), connect.NewRequest(guesses))).Msg.States {
+		if state == api.CoinState_COIN_STATE_UNSPENT {
+			t.Errorf("it is worth %d", 1+i)
+		}
 	}
 }

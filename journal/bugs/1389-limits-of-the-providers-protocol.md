@@ -1,0 +1,17 @@
+# 1389. Three limits of the provider's protocol
+
+Open. 2027-01-09. K54, K79 and K103, from reviews and an outside check.
+
+**K79: plain clients took up to 6.6 s as two sites were lost.** That check's client doubles its pauses up to three seconds, which the protocol's page allowed, and sends one copy at a time.
+The page also told a plain client to take one site's word, and never to repeat a refused copy. It now bounds the pauses, and has two sites agree.
+A client written to it [waited 0.9 s at most](../client-defaults.md) at a low rate. Nobody has run one at the peak, where [63](63-one-fault-at-the-peak.md) still applies.
+
+**K103: a starved validator says "try again".** We promise that a validator which hears no majority says so within 0.9 s, and one whose readers get no processor hears none. So no longer wait is allowed.
+`TestASilenceOfTheOwnSiteTooIsNotAtOnceTakenForACut` holds that bound. The answer is true, and the Go client sends the payment elsewhere at once. The starvation itself is [75](75-scarce-processors.md).
+
+**K54: a payee can guess the payer's change.** Each guess is the question that the coin's owner would ask, and calls carry no proof of ownership, so no validator can refuse one and answer the other. `TestNobodyCanGuessTheValueOfAnothersCoin` shows it, and fails.
+The cure is a wallet that sends change to fresh keys. A signed `keys.json`, with its former keys, is likewise a new feature. Neither has been built.
+
+## Attack
+
+None yet.
