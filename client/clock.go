@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -36,6 +36,8 @@ func (c *Client) clockPatience() time.Duration {
 
 // offset returns the present [Info.ClockOffset].
 func (c *Client) offset() time.Duration {
+	c.steps.mu.Lock() // or a second caller could see the step as noted, before the offset had it
+	defer c.steps.mu.Unlock()
 	now := time.Now()
 	if back := c.steps.back(time.Duration(now.UnixNano()), now.Sub(c.epoch)); back > 0 {
 		c.clockOffset.Add(int64(back))
@@ -46,16 +48,18 @@ func (c *Client) offset() time.Duration {
 // clockSteps notices at once that the host's clock has been set back, which would have payments rejected as expired
 // until the sites were next asked. A step forward is left to them: it cannot be told from a machine that has slept.
 type clockSteps struct {
-	start atomic.Int64 // the host's time at the monotonic clock's zero, as last seen, or 0
+	mu    sync.Mutex
+	start time.Duration // the host's time at the monotonic clock's zero, as last seen, or 0
 }
 
 // back returns how far the host's clock has been set back since the last call.
 func (s *clockSteps) back(wall, monotonic time.Duration) time.Duration {
-	before, start := s.start.Load(), int64(wall-monotonic)
-	if step := time.Duration(before - start); step.Abs() > time.Second && s.start.CompareAndSwap(before, start) {
-		return max(step, 0)
+	step := s.start - (wall - monotonic)
+	if step.Abs() <= time.Second {
+		return 0
 	}
-	return 0
+	s.start -= step
+	return max(step, 0)
 }
 
 // checkClock returns the cluster's clock offset, given what one site said. An

@@ -133,7 +133,7 @@ func TestAnExpiryIsRightAtOnceAfterTheClockIsSetBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := withWindow(stubbed(t), 5*time.Minute, -10*time.Minute)
 		info := c.Info()
-		c.steps.start.Add(int64(10 * time.Minute))
+		c.steps.start += 10 * time.Minute
 		if left := time.Unix(info.Expiry(), 0).Sub(time.Now().Add(time.Hour)); left != info.AdmissionWindow/2 {
 			t.Errorf("the expiry is %v ahead of the cluster's time", left)
 		}

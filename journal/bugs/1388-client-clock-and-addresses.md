@@ -5,13 +5,13 @@ Mended, but for a short window with a very low limit. 2027-01-09. K107 and K74, 
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | With a wrong clock at the client and its site, and round trips of four seconds, payments expired. | Reading the clocks had five seconds, of which a validator that hangs takes one. | It also gets twice what the last round for the list took. | `TestFarSitesCorrectAWrongClockAtHome` |
-| Payments expired for some seconds after the client's clock was set back. | The offset was renewed only in the next round. | The monotonic clock shows the step at once. A step forward looks like a sleep, and only makes payments too early. | `TestAnExpiryIsRightAtOnceAfterTheClockIsSetBack` |
+| Payments expired for some seconds after the client's clock was set back. An outside test of wallets also had a till take a reservation of 12 s as cover for ten minutes. | The offset was renewed only in the next round. | The monotonic clock shows the step at once. A step forward looks like a sleep, so it still takes a round, in which payments get expiries that are too far off. | `TestAnExpiryIsRightAtOnceAfterTheClockIsSetBack` |
 | A first dial failed if the saved address refused and the name server took over 100 ms. | A dial must fail that soon if the node and the name server are both down. | The client asks other sites meanwhile, so its first dial waits for the look-up. | `TestAFirstDialFindsAMovedHostThoughItsOldAddressRefuses` |
 | A program could not start without a name server. | It kept addresses only in memory. | They are in its state directory. | `TestAClientKeepsItsValidatorsAddressesBetweenRuns` |
 
 ## What is left
 
-A client that hears fewer than three right clocks needs its questions answered, which a limit of a few a second may prevent. The operator's commands still fail their first dial of such a moved host. None of these was run again on real processes.
+A client that hears fewer than three right clocks needs its questions answered, which a limit of a few a second may prevent. The operator's commands still fail their first dial of such a moved host. Only the till's case was run again on real processes.
 
 ## Cost
 

@@ -55,16 +55,16 @@ func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	}
 }
 
-// A customer with a thousand units splits them, and merges them again, for as long as it is let.
+// A customer with a thousand units splits them, and merges them again under a new key, for as long as it is let.
 func TestOneCustomerCannotUseUpItsProvidersPayrolls(t *testing.T) {
 	r := newRig(t)
 	r.limit(0, 5000)
 	for coins := 1000; coins > 1+freeCoins; {
-		if r.streamAll([][]byte{r.split(coins, uint64(1000/coins)).Encode()})[0] != api.Reason_REASON_SETTLED {
+		if r.streamAll([][]byte{paidBy(anotherPayer(), r.split(coins, uint64(1000/coins))).Encode()})[0] != api.Reason_REASON_SETTLED {
 			coins = coins * 3 / 4
 		}
 	}
-	if got := r.streamAll([][]byte{paidBy(anotherPayer(), r.split(500, 200_000)).Encode()})[0]; got != api.Reason_REASON_SETTLED {
+	if got := r.streamAll([][]byte{r.split(500, 200_000).Encode()})[0]; got != api.Reason_REASON_SETTLED {
 		t.Errorf("after %d coins of dust, a payroll got %v", r.account().ration.report(), got)
 	}
 }
