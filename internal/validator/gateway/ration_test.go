@@ -40,7 +40,7 @@ func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	for i := range outcomes {
 		ref := protocol.Ref{Expiry: int64(i)}
 		for _, answer := range []protocol.Answer{protocol.Unavailable, protocol.Overloaded} {
-			r.take(ref, 100, 1<<32, now)
+			r.take(ref, 100, 1<<32, 0, now)
 			r.answered(ref, answer, now)
 		}
 	}
@@ -55,12 +55,12 @@ func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	}
 }
 
-// A customer with a thousand units splits them, and merges them again, for as long as it is let.
+// A customer with a thousand units splits them, and merges them again under a new key, for as long as it is let.
 func TestOneCustomerCannotUseUpItsProvidersPayrolls(t *testing.T) {
 	r := newRig(t)
 	r.limit(0, 5000)
 	for coins := 1000; coins > 1+freeCoins; {
-		if r.streamAll([][]byte{r.split(coins, uint64(1000/coins)).Encode()})[0] != api.Reason_REASON_SETTLED {
+		if r.streamAll([][]byte{paidBy(anotherPayer(), r.split(coins, uint64(1000/coins))).Encode()})[0] != api.Reason_REASON_SETTLED {
 			coins = coins * 3 / 4
 		}
 	}
