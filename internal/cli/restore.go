@@ -177,6 +177,11 @@ Sites that --hosts or --site do not name keep their hosts and ports.`,
 	var terms restore.Terms
 	cmd.Flags().Var((*totalFlag)(&terms.Supply), "supply", "all that was minted less all that was redeemed, by the issuer's own books")
 	cmd.Flags().Var((*totalFlag)(&terms.Redeemed), "redeemed", "all that was ever redeemed, by those books; needed unless every log is complete, or nothing was ever redeemed")
+	// These two answer a doubt for which a build has been refused. They are off because most restores leave none. See journal/what-a-restore-cannot-know.md.
+	cmd.Flags().Func("issuer", "the `address` that has the authority coin, by those books; needed if the map expects another issuer than the ledger has",
+		func(text string) error { return terms.Issuer.UnmarshalText([]byte(strings.TrimSpace(text))) })
+	cmd.Flags().Func("now", "the `time` by another clock, like 2027-01-08T11:00:00Z; needed if the dates of the records and the claims contradict this machine's",
+		func(text string) error { return terms.Now.UnmarshalText([]byte(strings.TrimSpace(text))) })
 	cmd.MarkFlagRequired("supply")
 	return atDesk(cmd, func(d *restore.Desk) error {
 		o, err := options()

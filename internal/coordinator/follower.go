@@ -150,6 +150,18 @@ type Script struct {
 	time  int64
 }
 
+// Move returns the entries by which a range goes from one shard to a new one.
+func (s *Script) Move(r, from, to uint16) (entries [][]byte) {
+	for _, c := range []*change{
+		{goal: protocol.Goal{Number: 2, Shards: []uint16{from, to}, Coordinators: 1}},
+		{begun: []protocol.Move{{Number: 1, From: from, To: to, Ranges: []uint16{r}}}, ended: []ending{{from, true}}},
+	} {
+		e := entry{request: witness.Request{Level: release.Newest}, time: s.time, change: c}
+		entries = append(entries, e.encode())
+	}
+	return entries
+}
+
 // Entry moves log time, decides and finishes one batch as far as its fates say, and admits another. Either may be nil.
 func (s *Script) Entry(time int64, ended, begun *Batch) []byte {
 	e := entry{request: witness.Request{Level: release.Newest}, time: time, elapsed: max(time-s.time, 0), audit: s.Audit}

@@ -112,6 +112,9 @@ func (f Founding) Supply() (total protocol.Supply) {
 	return total
 }
 
+// Authorities returns what the group's latest orders have left, each as [money.Authority] encodes it.
+func (f Founding) Authorities() [][]byte { return f.c.ledger.authorities }
+
 // A Start is what all coordinators of a restored cluster begin with.
 type Start struct {
 	Time        int64 // beyond every expiry that the old cluster could have admitted

@@ -23,6 +23,9 @@ func (r Replay) Audits() uint64 { return r.ledger.audits }
 // Shards lists those that own ranges. In the group that numbers audits, an audit reads those of the entry that numbered it.
 func (r Replay) Shards() []uint16 { return r.ledger.shards() }
 
+// Homes returns how many coordinators have been given payments.
+func (r Replay) Homes() int { return r.ledger.homes.Groups() }
+
 // Supply returns what the group has so far minted and redeemed in an audit's cut, unless that audit is too long past to tell.
 func (r Replay) Supply(audit uint64) (_ protocol.Supply, known bool) {
 	total, known := r.ledger.supply.cut(audit)

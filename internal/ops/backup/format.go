@@ -279,6 +279,11 @@ func unsign(trust pki.Trust, ledger Sum, name string, text []byte, body any) err
 	return json.Unmarshal(said.Body, body)
 }
 
+func (s signed) isUnder(trust pki.Trust) bool {
+	_, err := trust.Signer(signedText(s.Statement), s.Certificate, s.Signature)
+	return err == nil
+}
+
 func encode(v any) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {

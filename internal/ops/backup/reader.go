@@ -33,7 +33,8 @@ type Reader struct {
 // A storedRecord is a record, and the sum by which the next names it.
 type storedRecord struct {
 	Record
-	sum Sum
+	sum       Sum
+	byRetired bool // its signer's authority is
 }
 
 func (r Reader) record(ctx context.Context, number uint64) (record storedRecord, err error) {
@@ -41,6 +42,8 @@ func (r Reader) record(ctx context.Context, number uint64) (record storedRecord,
 	text, err := r.get(ctx, name)
 	if err == nil {
 		record.sum, err = sha256.Sum256(text), unsign(r.Trust, r.Ledger, name, text, &record.Record)
+		var envelope signed
+		record.byRetired = json.Unmarshal(text, &envelope) == nil && len(r.Trust.Retired()) > 0 && !envelope.isUnder(r.Trust)
 	}
 	return record, err
 }
@@ -82,8 +85,25 @@ func (r Reader) Newest(ctx context.Context) (Record, error) {
 	} else if len(numbers) == 0 {
 		return Record{}, ErrNoBase
 	}
-	record, err := r.record(ctx, numbers[len(numbers)-1])
-	return record.Record, err
+	return r.endAt(ctx, numbers[len(numbers)-1], numbers)
+}
+
+// endAt returns a record that is to be the last of an index. An authority may have been retired because it was stolen. So what it
+// signed counts only if a record of a present authority comes later, and so vouches for it, or if the store has no such record at all.
+func (r Reader) endAt(ctx context.Context, last uint64, numbers []uint64) (Record, error) {
+	end, err := r.record(ctx, last)
+	if err != nil || !end.byRetired {
+		return end.Record, err
+	}
+	count, _ := slices.BinarySearch(numbers, last)
+	for earlier, err := range inOrder(count, recordsAhead, func(i int) (storedRecord, error) { return r.record(ctx, numbers[count-1-i]) }) {
+		if err == nil && !earlier.byRetired {
+			return Record{}, &Damage{numbered(indexFolder, earlier.Number+1), "it is signed under a retired authority, which the backup had left"}
+		} else if err != nil && !isDamage(err) {
+			return Record{}, err
+		}
+	}
+	return end.Record, nil
 }
 
 // firstKept returns the number of the first record that has not been pruned.

@@ -57,11 +57,11 @@ func (r Reader) OpenSource(ctx context.Context, wanted uint64, endBefore []strin
 			unused[name] = true
 		}
 	}
-	newest, err := r.record(ctx, last)
+	newest, err := r.endAt(ctx, last, numbers)
 	if err != nil {
 		return nil, err
 	}
-	return r.sourceAt(ctx, newest.Record, wanted, unused)
+	return r.sourceAt(ctx, newest, wanted, unused)
 }
 
 // SourceAt returns the source that ends with a record, from that record's base. It is for a caller that will not read

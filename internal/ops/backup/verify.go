@@ -81,6 +81,7 @@ type verifier struct {
 	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
 	audited []uint16 // the shards that the audit read, by the log that numbered it
+	owners  []uint16 // those that own ranges where some coordinator's log ends
 	ranges  []int    // how often each is in the cut
 	homes   int      // the most that any coordinator knows of
 }
@@ -149,6 +150,9 @@ func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
 	}
 	if len(records) == 0 {
 		return nil, errors.Join(append(v.Problems[:min(len(v.Problems), 1)], errors.New("no record of the index can be read: is this another cluster's store?"))...)
+	}
+	if _, err := v.endAt(ctx, records[len(records)-1].Number, numbers); v.note(err) != nil {
+		return nil, err
 	}
 	if last := numbers[len(numbers)-1]; last < reached {
 		v.Problems = append(v.Problems, &Damage{numbered(indexFolder, last+1), fmt.Sprint("it is missing, though other objects show that the index reached record ", reached)})
@@ -295,6 +299,9 @@ func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
 	if err == nil {
 		err = p.advance(ctx, math.MaxUint64, func() error { return nil })
 	}
+	if c, isHome := p.Machine.(coordinator.Replay); isHome { // the stored map may be one that the cluster had left behind
+		v.owners, v.homes = append(v.owners, c.Shards()...), max(v.homes, c.Homes())
+	}
 	var report health.Report
 	p.Describe(&report)
 	done.Through, done.Refused = p.at.Index, report.RefusedEntries
@@ -342,6 +349,11 @@ func (v *verifier) balance(histories []*history) {
 	for home := range uint16(v.homes) {
 		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == Group{protocol.Coordinator, home} }) {
 			v.fail(fmt.Errorf("the store has no log of coordinator-%d, which is a home", home))
+		}
+	}
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(v.owners))) {
+		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == Group{protocol.Shard, number} }) {
+			v.fail(fmt.Errorf("the store has no log of shard-%d, which owns coins", number))
 		}
 	}
 	for _, number := range v.audited {

@@ -79,6 +79,10 @@ type Terms struct {
 	Supply money.JSONAmount
 	// Redeemed is all that was redeemed, by those books. Without it a lost mint can hide a lost redeem. It may be empty only if none can be hidden so.
 	Redeemed money.JSONAmount
+	// Issuer is who has the authority coin, by those books. It may be zero unless the map shows that a succession may be lost.
+	Issuer money.Owner
+	// Now is the time by the operator's word. It may be zero unless other machines contradict this one's clock.
+	Now time.Time
 	// Hosts are those of the sites whose nodes are placed afresh. The others keep their addresses.
 	Hosts    []cluster.Host
 	BasePort int
@@ -124,7 +128,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.work(ctx, ledger); err != nil {
 		return Built{}, err
 	}
-	if err := errors.Join(p.checkClock(), p.checkSuccessions(), p.compareBooks(terms)); err != nil {
+	if err := errors.Join(p.checkClock(), p.compareClocks(terms.Now), p.checkSuccessions(), p.compareIssuer(terms.Issuer), p.compareBooks(terms)); err != nil {
 		return Built{}, err
 	}
 	if err := p.addHomes(first, ledger.Homes()); err != nil {

@@ -3,11 +3,14 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/claims"
+	"kestrel.example/kestrel/money"
 )
 
 // The logs cannot show what came after their ends. This file asks whether the providers' files and the issuer's books account for that time.
@@ -40,7 +43,8 @@ func (p *planning) judgeClaimFiles() {
 	p.Silent = slices.Compact(p.Silent)
 }
 
-// stoppedAt returns when the last node was retired, so that no slow clock can hide a payment. Without records, it knows only when the backup last heard of them.
+// stoppedAt returns when the last node was retired, so that no slow clock can hide a payment. Without records, it knows only when the backup last heard of them,
+// and the earliest at which each redone claim can have been admitted. That is never after now, so a file that is written again always passes.
 func (p *planning) stoppedAt() (at time.Time) {
 	for _, r := range p.records {
 		if r.At.After(at) {
@@ -50,6 +54,12 @@ func (p *planning) stoppedAt() (at time.Time) {
 	for _, log := range p.Logs {
 		if log.StoredAt.After(at) {
 			at = log.StoredAt
+		}
+	}
+	longestLife := p.LogTime - p.input.Now.Unix()
+	for _, c := range p.Report.Claims {
+		if admitted := time.Unix(c.Expiry-longestLife, 0); c.Verdict == Redone && admitted.After(at) {
+			at = admitted
 		}
 	}
 	return at
@@ -78,6 +88,60 @@ func (p *planning) checkSuccessions() error {
 			return fmt.Errorf("%s saw succession %s confirmed, and without it the former issuer could mint again. If the new issuer's books have it, "+
 				"--choose it and the orders before it, which must be claimed too. If not, the claim is false: ask for a file without it", c.Providers[0], c.ID)
 		}
+	}
+	return nil
+}
+
+// compareIssuer fails if a succession that nobody has claimed may be lost. None is admitted before the map expects its heir.
+func (p *planning) compareIssuer(byTheBooks money.Owner) error {
+	var unknown money.Owner
+	switch expected := p.newest.Topology.Issuer; {
+	case byTheBooks != unknown && byTheBooks != p.Issuer:
+		return fmt.Errorf("the ledger's issuer is %s, and not %s, so a succession is lost: ask the issuer for its claims, and --choose it", p.Issuer, byTheBooks)
+	case byTheBooks == unknown && expected != unknown && expected != p.Issuer && p.Span != protocol.Span{}:
+		return fmt.Errorf("the ledger's issuer is %s, and the map expects %s, so a succession may be lost: ask them who has the authority coin, and add --issuer with that address", p.Issuer, expected)
+	}
+	return nil
+}
+
+const (
+	// longestRestore is how long after the records and the claims were written a build may come, by one clock's word.
+	longestRestore = 7 * 24 * time.Hour
+	// typingTime is how far the operator's word for the time may be from this machine's clock.
+	typingTime = 5 * time.Minute
+)
+
+// compareClocks fails if this machine's clock is outvoted by those that have dated the records and the claims. Each site and provider has one vote.
+// By a clock that is behind, lost payments would be called expired. One that is ahead would become the new cluster's.
+func (p *planning) compareClocks(byTheOperator time.Time) error {
+	now := p.input.Now
+	if !byTheOperator.IsZero() {
+		if now.Sub(byTheOperator).Abs() > typingTime {
+			return fmt.Errorf("this machine's clock says %s, and not %s: set it right", instant(now.Unix()), instant(byTheOperator.Unix()))
+		}
+		return nil
+	}
+	latest := map[string]int64{}
+	note := func(witness string, at int64) {
+		if at > latest[witness] {
+			latest[witness] = at
+		}
+	}
+	for _, r := range p.records {
+		note("site "+r.node.Site.String(), r.At.Unix())
+	}
+	for _, f := range p.input.Claims {
+		note(f.Provider, f.Covers.Written)
+	}
+	var against []string
+	for _, witness := range slices.Sorted(maps.Keys(latest)) {
+		if since := now.Sub(time.Unix(latest[witness], 0)); since < -clockSlack || since > longestRestore {
+			against = append(against, witness+" at "+instant(latest[witness]))
+		}
+	}
+	if agreeing := 1 + len(latest) - len(against); len(against) > agreeing {
+		return fmt.Errorf("this machine's clock says %s, but the files were written by %s. Set it right. If it is right, add --now with the time by another clock",
+			instant(now.Unix()), strings.Join(against, ", "))
 	}
 	return nil
 }

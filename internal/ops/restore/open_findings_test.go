@@ -26,11 +26,37 @@ func TestARestoreLosesNoPaymentOfASilentProvider(t *testing.T) {
 	s.restore().wantStanding(p)
 }
 
-func TestABuildNoticesALostSuccession(t *testing.T) {
+func TestAFalseClaimRevivesNoRejectedPayment(t *testing.T) {
+	s := newStory(t).audit()
+	coin := s.coinAt(0)
+	s.transfer(1, coin)                     // which was confirmed after the backup's end, and which nobody claims
+	second := s.transfer(1, coin).claimed() // which was then rejected
+	s.restore().wantUndone(second)
+}
+
+func TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup(t *testing.T) {
 	d := newDesk(t).base()
-	succession := d.succession() // which nobody claims
+	succession := d.succession() // which nobody claims, and no surviving map expects
 	if built, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil && len(built.Orders) == 0 {
 		t.Errorf("the build lacks succession %s, so the former issuer can mint again", succession.id)
+	}
+}
+
+func TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint(t *testing.T) {
+	d := newDesk(t).base()
+	redeem := d.redeem(5) // which nobody claims, nor a mint of 5
+	if _, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil {
+		t.Errorf("the coins that %s redeemed are back", redeem.id)
+	}
+}
+
+func TestARetiredAuthorityAddsNothingToAStoreThatStoppedUnderIt(t *testing.T) {
+	d := newDesk(t).base()
+	d.replaceAuthority()
+	d.transfer(1, d.coinAt(0)).settled()
+	d.ship() // with the old credential
+	if plan, err := d.Plan(t.Context(), allDestroyed); err == nil && plan.Redone > 0 {
+		t.Error("the forged payment is redone")
 	}
 }
 

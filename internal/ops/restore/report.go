@@ -18,6 +18,7 @@ type Report struct {
 	Supply   money.JSONAmount `json:"supply"` // the value of those
 	Minted   money.JSONAmount `json:"minted"`
 	Redeemed money.JSONAmount `json:"redeemed"`
+	Issuer   money.Owner      `json:"issuer"` // who has the authority coin
 	Orders   []OrderReport    `json:"orders"` // of the issuer's, among those redone
 
 	// Lost are the proven payments that cannot be redone.
@@ -106,6 +107,20 @@ func (w *Ledger) noteOrder(o *coordinator.Order) {
 	w.Report.Orders = append(w.Report.Orders, OrderReport{ref.ID(p.Network).String(), amount(o.Change.Minted), amount(o.Change.Redeemed)})
 }
 
+// issuer returns the owner of the authority coin. The homes know every one that a succession, or a later order, has left.
+func (w *Ledger) issuer(hasher *coinkey.Hasher) money.Owner {
+	for _, h := range w.homes {
+		for _, text := range h.Authorities() {
+			left, unread := money.DecodeAuthority(text)
+			hash, err := hasher.Hash(&left.Coin)
+			if _, unspent := w.coins.Find(&hash); unspent && unread == nil && err == nil {
+				return left.Coin.Owner
+			}
+		}
+	}
+	return w.Machines.Issuer.Owner
+}
+
 // noteDoubts lists the payments of a step whose Admit, or one of whose Prepares, is one replica's word.
 func (w *Ledger) noteDoubts(s *step) {
 	note := func(keeper protocol.Node, touches func(*payment) bool) {
@@ -138,6 +153,7 @@ func (w *Ledger) noteDoubts(s *step) {
 // describe fills in what is lost, and what became of the claims.
 func (w *Ledger) describe(claims []*claim) {
 	r, hasher, claimed := &w.Report, w.Keys.NewHasher(), map[held]bool{}
+	r.Issuer = w.issuer(hasher)
 	for _, c := range claims {
 		told := ClaimReport{c.id.String(), c.providers, c.proven, c.asserted, c.order != nil, c.isSuccession(), c.report(hasher)}
 		told.Verdict = c.result()

@@ -1,0 +1,76 @@
+package restore_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/provider/claims"
+	"kestrel.example/kestrel/money"
+)
+
+// claimAt adds a provider's file, which was written at some time, and returns the options that name all such files.
+func (d *desk) claimAt(provider string, written time.Time, payments ...*pay) restore.Options {
+	o := allDestroyed
+	o.Claims = filepath.Join(d.dir, "claims")
+	check(os.MkdirAll(o.Claims, 0o700))
+	file, credential := must(os.Create(filepath.Join(o.Claims, provider))), must(d.issuing().Issue(protocol.Provider, provider))
+	defer file.Close()
+	must(claims.Write(file, d.Cluster.Genesis.Network, claims.Period{Since: 1, Written: written.Unix()}, credential.ClientConfig().Certificates[0], func(yield func(claims.Claim, error) bool) {
+		for _, p := range payments {
+			yield(claims.Claim{Payment: p.raw}, nil)
+		}
+	}))
+	return o
+}
+
+func TestABuildNoticesALostSuccession(t *testing.T) {
+	d, ctx, heir := newDesk(t).base(), t.Context(), money.KeyFromSeed(money.Seed{2}).Owner()
+	d.Cluster.Map().Topology.Issuer = heir // without which no coordinator admits it
+	d.shipMap()
+	succession, byHeir, byFormer := d.succession(), wholeSupply, wholeSupply
+	byHeir.Issuer, byFormer.Issuer = heir, d.Cluster.Genesis.Issuer()
+	wantError[restore.Built](t, "a succession may be lost")(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	wantError[restore.Built](t, "a succession is lost")(d.afresh().Build(ctx, allDestroyed, byHeir))
+	must(d.afresh().Build(ctx, allDestroyed, byFormer))
+
+	succession.settled()
+	d.ship()
+	if built := must(d.afresh().Build(ctx, allDestroyed, wholeSupply)); built.Issuer != heir {
+		t.Errorf("the issuer is %s", built.Issuer)
+	}
+}
+
+func TestOtherMachinesOutvoteTheClockOfABuild(t *testing.T) {
+	d, ctx := newDesk(t).base(), t.Context()
+	for _, trueTime := range []time.Time{time.Now().Add(time.Hour), time.Now().AddDate(-1, 0, 0)} {
+		d.claimAt("second", time.Now())
+		o, terms := d.claimAt("first", trueTime), wholeSupply
+		must(d.afresh().Build(ctx, o, terms))
+		d.claimAt("second", trueTime)
+		wantError[restore.Built](t, "the files were written by first at")(d.afresh().Build(ctx, o, terms))
+		terms.Now = trueTime
+		wantError[restore.Built](t, "set it right")(d.afresh().Build(ctx, o, terms))
+		terms.Now = time.Now()
+		must(d.afresh().Build(ctx, o, terms))
+	}
+}
+
+func TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon(t *testing.T) {
+	d, backupEnded := newDesk(t).base(), time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(backupEnded.Add(time.Hour)))
+		d.time = time.Now().Unix()
+		d.claimAt("default", backupEnded.Add(time.Minute))
+		plan := must(d.Plan(t.Context(), d.claimAt("other", time.Now(), d.transfer(1, d.coinAt(0)))))
+		if plan.Redone != 1 || !slices.Equal(plan.Silent, []string{"default"}) || !strings.Contains(plan.Notes[0], "was written at") {
+			t.Errorf("%d are redone, %v are silent, and the notes are %q", plan.Redone, plan.Silent, plan.Notes)
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package restore_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func (d *desk) verify() (backup.Verified, error) {
+	v, err := backup.Verify(d.Context(), d.Store, d.Cluster, d.Backup.Keys, 0, func(string) {})
+	return v, errors.Join(append(v.Problems, err)...)
+}
+
+// Release 1bac1a95 wrote such a store while its backup stayed on an old map.
+func TestAStoreThatLacksAShardWhichItsMapNeverHadDoesNotVerify(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.verify())
+	for _, entry := range d.script.Move(0, 0, uint16(layout.Shards)) {
+		d.log(home, entry)
+	}
+	d.ship()
+	wantError[backup.Verified](t, "no log of shard-2")(d.verify())
+}
+
+func TestARetiredAuthorityAddsNothingToAStoreThatHasLeftIt(t *testing.T) {
+	d := newDesk(t).base()
+	d.replaceAuthority()
+	must(d.verify())
+	d.Next.Runs = nil
+	check(d.Store.PutRecord(t.Context(), must(d.issuing().Issue(protocol.Backup, "default")), d.Next))
+	d.Next.Number++
+	must(d.verify())
+
+	d.transfer(1, d.coinAt(0)).settled()
+	d.ship() // with the old credential
+	wantError[backup.Verified](t, "under a retired authority")(d.verify())
+	wantError[restore.Plan](t, "under a retired authority")(d.Plan(t.Context(), allDestroyed))
+}
