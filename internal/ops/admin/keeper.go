@@ -148,7 +148,7 @@ func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
 		c.Facts = k.gather(ctx, m, c)
 		err := k.commit(ctx, c)
 		// Three sites follow this leader, so one of them may do better.
-		if c.NeedsReports() && sitesOf(c.Facts.Reports).Len() < protocol.Majority && ctx.Err() == nil && k.MakeWay != nil {
+		if c.NeedsReports() && health.SitesOf(c.Facts.Reports).Len() < protocol.Majority && ctx.Err() == nil && k.MakeWay != nil {
 			if k.MakeWay(); err != nil && !errors.Is(err, errUnsettled) && !errors.Is(err, errNotLeading) {
 				return errCannotAsk
 			}
@@ -159,13 +159,6 @@ func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
 	}
 	k.certify(ctx)
 	return nil
-}
-
-func sitesOf(reports []health.Report) (sites protocol.SiteSet) {
-	for _, r := range reports {
-		sites |= protocol.SetOf(r.Node.Site)
-	}
-	return sites
 }
 
 // commit proposes a command that the latest version does not refuse, and waits until the machine has carried it out, or now would refuse it.
@@ -249,6 +242,10 @@ func (k *Keeper) reachedAtThreeSites(ctx context.Context, m *clustermap.Map, at 
 func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
 	for _, r := range reports {
 		r.Certificates = nil
+		if r.Machine = ""; r.Replica != nil { // a replica of release 1bac1a95 would judge the entry without these
+			r.Replica = new(*r.Replica)
+			r.Replica.Memory = nil
+		}
 		if v := r.Validator; v != nil {
 			if r.Validator = nil; v.Checker != "" {
 				r.Validator = &health.Validator{Checker: v.Checker}

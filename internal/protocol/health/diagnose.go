@@ -48,6 +48,7 @@ type Status struct {
 
 	hindered bool // some payments are refused, though others settle
 	cluster  Cluster
+	shared   []protocol.SiteSet // see sharedMachines
 	// unforked, if some nodes have another map, is the cluster without them. They refuse any node that has been added or moved since the fork.
 	unforked *Status
 }
@@ -92,6 +93,8 @@ type Group struct {
 	voting  voting
 	slow    protocol.SiteSet // see findSlowClocks
 	passed  bool             // test payments have settled there since the reports were made
+
+	refutations [protocol.Sites]string // of the word for each holder that has a vote
 }
 
 // GroupName returns a node's name without its site, like "shard-3".
@@ -133,9 +136,9 @@ type Cluster struct {
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
-	s := Status{Groups: c.arrange(reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}, cluster: c}
+	s := Status{Groups: c.arrange(reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}, cluster: c, shared: sharedMachines(reports)}
 	for i := range s.Groups {
-		s.Groups[i].countVotes(c.Arrivals)
+		s.Groups[i].countVotes(reports, c.Arrivals)
 	}
 	s.Releases = Releases(reports)
 	s.addUp(reports)

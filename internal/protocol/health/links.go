@@ -41,6 +41,7 @@ func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.Site
 
 // Spares reports whether what is left without some sites could settle payments. Whatever says that a site may be stopped goes by this.
 func (s *Status) Spares(lost protocol.SiteSet) bool {
+	lost = s.withSharers(lost)
 	return s.survives(lost) && (s.unforked == nil || s.unforked.survives(lost))
 }
 
@@ -96,11 +97,7 @@ func (s *Status) listingSites() (sites protocol.SiteSet) {
 
 // findTooFewValidators leaves out sites that may be hidden from us alone, as they are if test payments settle without three sites that answer us.
 func (s *Status) findTooFewValidators(reports []Report) {
-	var answering protocol.SiteSet
-	for _, r := range reports {
-		answering |= protocol.SetOf(r.Node.Site)
-	}
-	if listing := s.listingSites(); listing.Len() < protocol.Majority && answering.Len() >= protocol.Majority {
+	if listing := s.listingSites(); listing.Len() < protocol.Majority && SitesOf(reports).Len() >= protocol.Majority {
 		var names []string
 		for _, site := range sitesWhere(listing.Has) {
 			names = append(names, "site "+site.String())
@@ -170,7 +167,7 @@ func (g *Group) led() bool {
 
 // hearsALeader reports whether some member that answered leads, or hears one that does. No leader outlasts its majority by much.
 func (g *Group) hearsALeader() bool {
-	return slices.ContainsFunc(g.members[:], func(r *Report) bool { return r != nil && (r.Leads() || r.Links.Leader != 0) })
+	return slices.ContainsFunc(g.members[:], func(r *Report) bool { return r != nil && r.hearsALeader() })
 }
 
 // findBrokenLinks names the pairs of sites between which some group's sound members cannot talk.

@@ -70,11 +70,16 @@ func (g *Group) holdersLinked(a, b protocol.Site) bool {
 
 func (r *Report) hasVote() bool { return r != nil && r.Replica != nil && !r.Replica.Empty }
 
-func (g *Group) countVotes(arrivals []Report) {
+func (g *Group) countVotes(reports, arrivals []Report) {
 	g.holders = g.members
 	for _, r := range arrivals {
 		if site := r.Node.Site; r.Node == g.first.At(site) && r.hasVote() && !r.Replica.opening() && !g.members[site].hasVote() {
 			g.holders[site] = &r
+		}
+	}
+	for site, r := range g.holders {
+		if r.hasVote() {
+			g.refutations[site] = Refutation(*r, reports)
 		}
 	}
 	inTouch := g.inTouch()
@@ -83,7 +88,7 @@ func (g *Group) countVotes(arrivals []Report) {
 		inTouch: inTouch,
 		present: where((*Report).hasVote),
 		proven:  where(func(r *Report) bool { return !r.Replica.Empty && (!r.Replica.Unproven || r.Replica.Rebooted) }),
-		barred:  where(func(r *Report) bool { return !r.Replica.Empty && r.Replica.Barred != "" }),
+		barred:  where(func(r *Report) bool { return g.refutations[r.Node.Site] != "" }),
 		durable: where(func(r *Report) bool { return r.Disk.DurableAnchors() }),
 	}
 }
@@ -174,7 +179,7 @@ func (s *Status) findBarred() {
 	names := map[kind][]string{}
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(g.voting.barred.Has) {
-			k := kind{g.holders[site].Replica.Barred, !g.voting.canDecide()}
+			k := kind{g.refutations[site], !g.voting.canDecide()}
 			if names[k] = append(names[k], g.first.At(site).String()); len(names[k]) == 1 {
 				kinds = append(kinds, k)
 			}
