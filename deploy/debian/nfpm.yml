@@ -14,6 +14,7 @@ contents:
   - {src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/}
   - {src: deploy/systemd/kestrel.target, dst: /usr/lib/systemd/system/kestrel.target}
   - {src: deploy/systemd/users.conf, dst: /usr/lib/sysusers.d/kestrel.conf}
+  - {src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/kestrel.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/kestrel/alerts.yml}
   - {src: deploy/dashboard.json, dst: /usr/share/kestrel/dashboard.json}
   - {src: deploy/prometheus.yml, dst: /usr/share/kestrel/prometheus.yml}

@@ -58,26 +58,49 @@ func (*siteAnchors) Type() string   { return cluster.AnchorPlace("").Type() }
 
 func (a *siteAnchors) complete() bool { return !slices.Contains(a[:], "") }
 
+// newAnchors is that flag, with the places that hosts have been given for want of it.
+type newAnchors struct {
+	siteAnchors
+	inherited map[siteHost]cluster.AnchorPlace
+}
+
+type siteHost struct {
+	site protocol.Site
+	host string
+}
+
 // addNewAnchorsFlag adds the flag to a command that writes the bundles of new replicas for a running cluster.
-func addNewAnchorsFlag(cmd *cobra.Command) *siteAnchors {
-	a := new(siteAnchors)
-	cmd.Flags().Var(a, "anchors", "where the new replicas keep their anchors, as for kestrel init (default where the other replicas of their site do)")
+func addNewAnchorsFlag(cmd *cobra.Command) *newAnchors {
+	a := &newAnchors{inherited: map[siteHost]cluster.AnchorPlace{}}
+	cmd.Flags().Var(a, "anchors", "where the new replicas keep their anchors, as for kestrel init (default where the other replicas of their site do, but memory for data on a new host)")
 	return a
 }
 
-// bundle gives a new replica the place that the flag names, or else the one that its site has chosen.
-func (a *siteAnchors) bundle(cmd *cobra.Command, o operator, bundle *cluster.Cluster, replica protocol.Node) error {
-	if site := replica.Site; a[site] == "" && replica.Role.HasLog() {
+// bundle gives a new replica on some host the place that the flag names, or else the one that its site has chosen.
+func (a *newAnchors) bundle(cmd *cobra.Command, o operator, bundle *cluster.Cluster, replica protocol.Node, host string) error {
+	at := siteHost{replica.Site, host}
+	if a.siteAnchors[at.site] == "" && a.inherited[at] == "" && replica.Role.HasLog() {
 		ctx, cancel := context.WithTimeout(cmd.Context(), surveyTimeout)
 		defer cancel()
-		if places := health.AnchorPlaces(o.nodes.GatherSite(ctx, site))[site]; len(places) == 1 && a[site].Set(places[0]) == nil {
-			cmd.PrintErrf("New replicas at site %s get --anchors %s, as the others there have.\n", site, a[site])
-		} else {
-			a[site] = cluster.AnchorsInMemory
-			cmd.PrintErrf("New replicas at site %s get --anchors memory, since the others there are silent or differ. To change that, see `kestrel anchors --help`.\n", site)
-		}
+		place, why := inheritedPlace(o.cluster, at, o.nodes.GatherSite(ctx, at.site))
+		a.inherited[at] = place
+		cmd.PrintErrf("New replicas at site %s get --anchors %s, %s.\n", at.site, place, why)
 	}
-	return bundle.BundleAnchorPlace(replica, a[replica.Site])
+	return bundle.BundleAnchorPlace(replica, cmp.Or(a.siteAnchors[at.site], a.inherited[at]))
+}
+
+// inheritedPlace goes by the reports of a site's replicas. The choice "data" is the operator's word for certain disks, so it passes to no other host.
+func inheritedPlace(c *cluster.Cluster, at siteHost, reports []health.Report) (_ cluster.AnchorPlace, why string) {
+	const advice = ". To change that, see `kestrel anchors --help`"
+	var place cluster.AnchorPlace
+	onTheHost := func(r health.Report) bool { return c.Endpoint(r.Node).Host == at.host }
+	switch places := health.AnchorPlaces(reports)[at.site]; {
+	case len(places) != 1 || place.Set(places[0]) != nil:
+		return cluster.AnchorsInMemory, "since the others there are silent or differ" + advice
+	case place == cluster.AnchorsWithData && !slices.ContainsFunc(reports, onTheHost):
+		return cluster.AnchorsInMemory, "since nobody has said that the disks of " + at.host + " are never reverted" + advice
+	}
+	return place, "as the others there have"
 }
 
 func anchorsCommand() *cobra.Command {

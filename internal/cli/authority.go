@@ -218,6 +218,9 @@ func finish(ctx context.Context, r *rotator) (string, error) {
 	if err := r.awaitNewSignatures(ctx); err != nil {
 		return "", err
 	}
+	if _, err := r.confirmRevocation(ctx); err != nil {
+		return "", err
+	}
 	r.trust = r.trust.Finish()
 	done := fmt.Sprintf("Revoked %s, and retired the old authority. Give every caller %s again, so that it stops trusting that.", plural(len(r.Old), "old credential"), r.cluster.CAPath())
 	if len(unseen) > 0 {
@@ -244,7 +247,7 @@ func (r *rotator) mayRetire() error {
 
 // awaitNewSignatures returns once each node has saved a copy of the map that it can read without the old authority.
 func (r *rotator) awaitNewSignatures(ctx context.Context) error {
-	ctx, cancel := withChangeTimeout(ctx)
+	ctx, cancel := r.withChangeTimeout(ctx)
 	defer cancel()
 	saved := map[protocol.Node]bool{}
 	for changed := len(r.Old) > 0; ; changed = true {

@@ -190,19 +190,16 @@ func authorityStatusCommand() *cobra.Command {
 	}
 	out, excused := addPrinter(cmd), addWithoutFlag(cmd, "a `site` that is lost, and is not to be waited for")
 	// This saves a loop around the command. It is off so that a look never blocks. Use it between two sites' restarts. See journal/certificates.md.
-	wait := cmd.Flags().Bool("wait", false, "wait until there is something to do, or the rotation is done")
+	wait := cmd.Flags().Bool("wait", false, "wait until there is something to do, or the rotation is done; but only ten minutes for callers that do not call")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		without, err := excused()
 		if err != nil {
 			return err
 		}
-		r, err := o.surveyRotation(cmd.Context(), without)
-		for said := ""; *wait && (err == nil && r.waits() || errors.Is(err, errNobodyAnswers)); r, err = o.surveyRotation(cmd.Context(), without) {
-			if reason := r.advice(); reason != said {
-				said = reason
-				cmd.PrintErrln(reason)
-			}
-			sleep.For(cmd.Context(), admin.PollInterval)
+		survey := func() (rotation, error) { return o.surveyRotation(cmd.Context(), without) }
+		r, err := survey()
+		if *wait {
+			r, err = awaitRotation(cmd, r, err, survey)
 		}
 		if err != nil {
 			return err
@@ -212,6 +209,24 @@ func authorityStatusCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// callersPatience is how long --wait goes on while no caller takes up its new credential. One may never call again.
+const callersPatience = 10 * time.Minute
+
+// awaitRotation repeats a survey, from its first result, until there is something to do.
+func awaitRotation(cmd *cobra.Command, r rotation, err error, survey func() (rotation, error)) (rotation, error) {
+	said, saidAt := "", time.Now()
+	for ; err == nil && r.waits() || errors.Is(err, errNobodyAnswers); r, err = survey() {
+		if reason := r.advice(); reason != said {
+			said, saidAt = reason, time.Now()
+			cmd.PrintErrln(reason)
+		} else if r.Next == awaitCallers && time.Since(saidAt) >= callersPatience {
+			break
+		}
+		sleep.For(cmd.Context(), admin.PollInterval)
+	}
+	return r, err
 }
 
 func (r *rotation) String() string {

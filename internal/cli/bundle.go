@@ -40,7 +40,7 @@ With no --host, it writes only the two public files, which is what a provider ne
 			return err
 		}
 		for _, node := range nodes {
-			if err := anchors.bundle(cmd, o, bundle, node); err != nil {
+			if err := anchors.bundle(cmd, o, bundle, node, *host); err != nil {
 				return err
 			}
 			if err := units.write(bundle, node, *host); err != nil {

@@ -273,7 +273,7 @@ func addDryRun(cmd *cobra.Command) *bool {
 
 // latest waits for a replica of the map to vouch for a version.
 func (o operator) latest(ctx context.Context) (*clustermap.Map, error) {
-	ctx, cancel := withChangeTimeout(ctx)
+	ctx, cancel := o.withChangeTimeout(ctx)
 	defer cancel()
 	for {
 		m, err := o.nodes.Latest(ctx)
@@ -286,7 +286,7 @@ func (o operator) latest(ctx context.Context) (*clustermap.Map, error) {
 // change has the map carry out a command, and returns the version that it made, with a map that is at least as new.
 // A dry run judges the command here, by the same rules, and sends nothing.
 func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Command) (m *clustermap.Map, version uint64, err error) {
-	ctx, cancel := withChangeTimeout(ctx)
+	ctx, cancel := o.withChangeTimeout(ctx)
 	defer cancel()
 	if !dryRun {
 		version, err = o.nodes.Change(ctx, command)
@@ -302,6 +302,7 @@ func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Co
 	return next, m.Version + 1, err
 }
 
-func withChangeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, changeTimeout, fmt.Errorf("gave up after %s", changeTimeout))
+func (o operator) withChangeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := o.nodes.AllowForACommand(changeTimeout)
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("gave up after %s", timeout))
 }

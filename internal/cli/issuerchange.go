@@ -78,7 +78,7 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 
 // awaitMap waits until every node of a role that answers has a version of the map.
 func (o operator) awaitMap(ctx context.Context, version uint64, role protocol.Role) error {
-	ctx, cancel := withChangeTimeout(ctx)
+	ctx, cancel := o.withChangeTimeout(ctx)
 	defer cancel()
 	for {
 		_, reports, err := o.nodes.Survey(ctx, surveyTimeout)

@@ -52,7 +52,7 @@ func (o operator) expectIssuer(ctx context.Context, m *clustermap.Map, issuer mo
 
 // awaitCoordinators returns the reports of all coordinators, once each group's meet a condition. lack says what is wrong with a group whose do not.
 func (o operator) awaitCoordinators(ctx context.Context, lack string, meet func(coordinatorReports) bool) (coordinatorReports, error) {
-	waiting, cancel := withChangeTimeout(ctx)
+	waiting, cancel := o.withChangeTimeout(ctx)
 	defer cancel()
 	for {
 		m, reports, err := o.nodes.Survey(ctx, surveyTimeout)

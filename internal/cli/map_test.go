@@ -325,7 +325,7 @@ func TestAReplicaRestartsAfterItsMoveWithinItsHostWasCalledOff(t *testing.T) {
 
 // revokeInTheMapAlone leaves the nodes to learn of a revocation by themselves. The operator's command would hand it to them.
 func (c changing) revokeInTheMapAlone(provider string) {
-	ctx, cancel := withChangeTimeout(c.ctx)
+	ctx, cancel := context.WithTimeout(c.ctx, changeTimeout)
 	defer cancel()
 	_, err := c.Admin.Change(ctx, clustermap.Command{Verb: clustermap.Revoke, Provider: provider})
 	c.check(err)

@@ -40,6 +40,9 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 	// This gives up what the replicas have applied and nobody has signed. It is off because that may once have been confirmed.
 	// Use it if the map's leader acted on false reports, or too few replicas are left. See journal/bugs/880-replacing-the-authority-takes-the-map-back.md.
 	drop := cmd.Flags().Bool("drop-unsigned", false, "leave out any later version that the replicas have applied but not signed")
+	// This allows a founding while a coordinator has no majority. It is off because a confirmed revocation may then be lost.
+	// Use it if those replicas cannot be started first. See journal/bugs/1126-where-a-revocation-does-not-hold.md.
+	partial := cmd.Flags().Bool("without-coordinators", false, "go on though fewer than three replicas of some coordinator answer, and so perhaps lose a revocation")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
 		var named []uint64
@@ -82,6 +85,10 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 		copies, err := lastCopies(fenced, o, keys, latest, named)
 		if err != nil {
 			return err
+		}
+		if unheard := copies.Unheard(); len(unheard) > 0 && !*partial {
+			return fmt.Errorf("nothing was changed: fewer than three replicas of %s have shown their copies, so a confirmed revocation may be out of reach. "+
+				"Start them. If you cannot, add --without-coordinators, and then repeat the latest revocations", strings.Join(unheard, ", "))
 		}
 		signed := clustermap.Furthest(copies.Maps)
 		newest := signed
@@ -130,7 +137,7 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 				err = bundle.DropUnfinished(node)
 			}
 			if err == nil {
-				err = anchors.bundle(cmd, o, bundle, node)
+				err = anchors.bundle(cmd, o, bundle, node, start[node].Host)
 			}
 			if err == nil {
 				err = units.write(bundle, node, start[node].Host)

@@ -70,11 +70,11 @@ it a new credential. The map refuses to revoke a node unless three other sites c
 
 // confirmRevocation fails unless what the map has just revoked is also saved outside it.
 func (o operator) confirmRevocation(ctx context.Context) (admin.Reach, error) {
-	ctx, cancel := withChangeTimeout(ctx)
+	ctx, cancel := o.withChangeTimeout(ctx)
 	defer cancel()
 	reach := o.nodes.AwaitRevocations(ctx)
 	if !reach.Lasts() {
-		return reach, fmt.Errorf("the revocation is not confirmed. The map has it, but other nodes have saved it at only %s, so it could be lost with the map: "+
+		return reach, fmt.Errorf("the revocation is not confirmed. The map has it, but a coordinator's replicas have saved it at only %s, so it could be lost with the map: "+
 			"mend three sites, and revoke it again by its --serial.%s", plural(reach.Saved.Len(), "site"), describeReach(reach))
 	}
 	return reach, nil

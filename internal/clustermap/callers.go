@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -22,6 +23,11 @@ func (m *Map) Credentials() []Caller {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Serial, b.Serial))
 	})
 	return all
+}
+
+// HasCallersOf reports whether another version admits the same callers, with the same limits.
+func (m *Map) HasCallersOf(other *Map) bool {
+	return reflect.DeepEqual(other.Providers, m.Providers) && slices.Equal(other.Revoked, m.Revoked) && slices.Equal(other.revokedElsewhere, m.revokedElsewhere)
 }
 
 // Holder returns whose credential has a serial. A node's counts if it is in service, awaited, replaced or removed.

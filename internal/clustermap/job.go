@@ -39,7 +39,7 @@ type Step string
 // New nodes are Starting. Then groups are Announcing and Spreading, and checkers are Stamping. A shard that is to
 // go is Draining, and a validator or a checker Leaving. Nodes that move are Copying, Swapping, and then Joining. A [Cut] is Waiting.
 const (
-	Starting   Step = "starting"   // until all five nodes of each new group are ready
+	Starting   Step = "starting"   // until all five nodes of each new group are ready, but for those at lost sites
 	Announcing Step = "announcing" // until every node that answers knows of them; but see [Map.Stragglers]
 	Spreading  Step = "spreading"  // until the groups have reached the goal
 	Stamping   Step = "stamping"   // until validators have had time to use them, and then stamps are required

@@ -57,7 +57,7 @@ func (m *Map) Roll() roll.Roll {
 	var serials []string
 	for _, endpoints := range []map[protocol.Node]Endpoint{m.Nodes, m.Arriving()} {
 		for node, e := range endpoints {
-			if (node.Role == protocol.Validator || node.Role == protocol.Map) && m.Knows(node, e.Generation) {
+			if (node.Role == protocol.Validator || node.Role == protocol.Map) && m.lists(node, e.Generation) {
 				serials = append(serials, node.Serial(e.Generation))
 			}
 		}
@@ -108,6 +108,11 @@ func (m *Map) keeps(old *Map) error {
 // Knows reports whether one generation of a node is good, as far as this version can tell. It must not be revoked.
 // It must be in service, be awaited by a job, or come from a job that began after this version.
 func (m *Map) Knows(node protocol.Node, generation uint64) bool {
+	return m.lists(node, generation) && (len(m.revokedElsewhere) == 0 || !m.refuses(node.Serial(generation)))
+}
+
+// lists is [Map.Knows] by the version alone.
+func (m *Map) lists(node protocol.Node, generation uint64) bool {
 	is := func(e Endpoint) bool { return e != (Endpoint{}) && e.Generation == generation }
 	return !slices.Contains(m.Revoked, node.Serial(generation)) && (is(m.Nodes[node]) || generation > m.Version || is(m.Arriving()[node]))
 }
@@ -116,4 +121,10 @@ func (m *Map) Knows(node protocol.Node, generation uint64) bool {
 // of a later epoch exists only if the offline authority has issued it, so nobody else can begin an epoch.
 func MaySign(signer protocol.Node, generation uint64, m, held *Map) bool {
 	return signer.Role == protocol.Map && generation/epochVersions == m.Epoch() && m.Knows(signer, generation) && held.Knows(signer, generation)
+}
+
+// CannotAsk reports whether a node has been added or moved since this version, or is being moved in it. The holder of this
+// version never asks such a node for the map, so it must be given the node's copy. Every node that it does ask may be gone.
+func (m *Map) CannotAsk(node protocol.Node, generation uint64) bool {
+	return generation > m.Nodes[node].Generation && m.Knows(node, generation)
 }

@@ -19,7 +19,7 @@ type Succession struct{ Old, New *Map }
 // Check returns an error if the new version lacks an operator's command, a revocation or some work that the old one has.
 // It goes only by what grows from one version to the next, so no version undoes one from which it follows.
 func (s Succession) Check() error {
-	if lost := s.lostRevocations(); len(lost) > 0 {
+	if lost := s.LostRevocations(); len(lost) > 0 {
 		return fmt.Errorf("version %d lacks the revocation of %s", s.New.Version, lost[0])
 	}
 	if lastChange(s.New.Changes) < lastChange(s.Old.Changes) {
@@ -30,7 +30,7 @@ func (s Succession) Check() error {
 
 // Losses names what the new version lacks of those things that must never be taken back.
 func (s Succession) Losses() (losses []string) {
-	for _, serial := range s.lostRevocations() {
+	for _, serial := range s.LostRevocations() {
 		if holder, known := s.New.Holder(serial); known {
 			serial = fmt.Sprintf("%s %q (serial %s)", holder.Role, holder.Name, serial)
 		}
@@ -88,10 +88,11 @@ func wasRemoved(node protocol.Node, m *Map) bool {
 
 // RevokesAllOf reports whether m has each of another version's revocations.
 func (m *Map) RevokesAllOf(other *Map) bool {
-	return len(Succession{Old: other, New: m}.lostRevocations()) == 0
+	return len(Succession{Old: other, New: m}.LostRevocations()) == 0
 }
 
-func (s Succession) lostRevocations() []string {
+// LostRevocations returns the serials that only the old version revokes.
+func (s Succession) LostRevocations() []string {
 	has := map[string]bool{}
 	for _, serial := range s.New.Revoked {
 		has[serial] = true
@@ -128,7 +129,7 @@ func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time, others
 	next, epoch := m.Next(), m.Epoch()
 	for _, other := range others {
 		epoch = max(epoch, other.Epoch())
-		for _, serial := range (Succession{Old: other, New: next}).lostRevocations() {
+		for _, serial := range (Succession{Old: other, New: next}).LostRevocations() {
 			// Replicas that an epoch has replaced may be a thief's, and must not be able to shut a group's majority out.
 			if _, _, ofANode := protocol.HolderOf(serial); !ofANode || other.Epoch() >= m.Epoch() {
 				next.Revoked = append(next.Revoked, serial)

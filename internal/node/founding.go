@@ -6,13 +6,26 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// consentsNeeded returns how many peers must let this replica be founded from its first bundle, and logs what it will wait for.
+// Sites that are installed again from kept bundles look like a new cluster. See journal/founding-once.md.
+const (
+	// freshFor is how long after their writing four sites' bundles of a restore may found a group without the fifth.
+	freshFor = 24 * time.Hour
+	// usableFor is how long any bundles may found a group at all.
+	usableFor = 30 * 24 * time.Hour
+)
+
+// consentsNeeded returns how many peers must let this replica be founded from its first bundle, unless three of them vote. It logs what it will wait for.
 func (n *node) consentsNeeded() int {
-	if n.Cluster.BundleIsFresh(n.Self, time.Now()) {
+	const remedy = "check this host's clock, and start all five sites. If the cluster has never run, you can destroy the bundles and run `kestrel init` again. Otherwise see docs/restore.md"
+	written, dated := n.Cluster.BundleWritten(n.Self)
+	switch age := time.Since(written); {
+	case dated && age > usableFor:
+		n.Log.Warn("this replica's first bundle is over 30 days old, so it founds no ledger: it waits until it has reached three peers that vote", "remedy", remedy)
+		return protocol.Sites // which is more than it has
+	case dated && age.Abs() < freshFor && n.restore.Build != "":
 		n.Log.Info("this is the replica's first start: it waits until it has reached three of its four peers' admin ports")
 		return protocol.Majority
 	}
-	n.Log.Warn("this replica's first bundle is over a day old, or has no date, so its ledger may have run: it waits until it has reached all four of its peers' admin ports, or three that vote",
-		"remedy", "check this host's clock, and start all five sites. If one cannot start and the cluster has never run, destroy the bundles and run `kestrel init` again. Otherwise see docs/restore.md")
+	n.Log.Info("this is the replica's first start: it waits until it has reached all four of its peers' admin ports, or three that vote", "remedy", remedy)
 	return protocol.Sites - 1
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestFreshBundlesThatAreInstalledTwiceFoundOneLedger(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2, 3)
 	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
 	for _, record := range must(filepath.Glob(filepath.Join(f.Dir(), "nodes/*/founder-*"))) {

@@ -16,15 +16,17 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // founders is a new cluster, in which only the admin ports of one shard can be opened.
 type founders struct {
 	*cluster.Cluster
-	t      *testing.T
-	ports  [protocol.Sites]net.Listener
-	states [protocol.Sites]atomic.Pointer[health.Replica]
+	t       *testing.T
+	ports   [protocol.Sites]net.Listener
+	states  [protocol.Sites]atomic.Pointer[health.Replica]
+	restore protocol.Restore // whose bundles are unpacked, if any
 }
 
 var founder = protocol.Node{Role: protocol.Shard}
@@ -48,6 +50,13 @@ func newFounders(t *testing.T) *founders {
 	return f
 }
 
+// newRestoredFounders returns founders that can do without a fifth site.
+func newRestoredFounders(t *testing.T) *founders {
+	f := newFounders(t)
+	f.restore.Build = "a build"
+	return f
+}
+
 func (f *founders) open(sites ...protocol.Site) {
 	for _, site := range sites {
 		port := admin.Port{Cluster: f.Cluster, Credential: must(f.NodeCredential(founder.At(site))), Log: slog.New(slog.DiscardHandler)}
@@ -60,12 +69,17 @@ func (f *founders) open(sites ...protocol.Site) {
 func (f *founders) unpack(text string) string {
 	path := f.t.TempDir()
 	must(0, os.WriteFile(filepath.Join(path, cluster.FoundingMarker), []byte(text), 0o600))
+	if f.restore.Build != "" {
+		dir := must(storage.OpenDir(path))
+		defer dir.Close()
+		must(0, directory.WriteFirst(dir, founder, f.Genesis.Ledger(f.restore.Build), storage.Checkpoint{}))
+	}
 	return path
 }
 
 // start does what the replica at site a does first, and reports whether that has made it a voter.
 func (f *founders) start(path string, patience time.Duration) (founded bool, err error) {
-	n := &node{Options: Options{Cluster: f.Cluster, Self: founder, DataDir: path, Log: slog.New(slog.DiscardHandler)}, credential: must(f.NodeCredential(founder))}
+	n := &node{Options: Options{Cluster: f.Cluster, Self: founder, DataDir: path, Log: slog.New(slog.DiscardHandler)}, credential: must(f.NodeCredential(founder)), restore: f.restore}
 	n.admin = admin.NewClient(f.Cluster, n.credential)
 	dir := must(storage.OpenDir(path))
 	defer dir.Close()
@@ -77,7 +91,7 @@ func (f *founders) start(path string, patience time.Duration) (founded bool, err
 
 // It is stopped while it waits, so two peers already have its token when it starts again.
 func TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	path := f.unpack(f.FoundingText(founder))
 	f.open(1, 2)
 	if founded, err := f.start(path, time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
@@ -91,7 +105,7 @@ func TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers(t *testing.T) {
 
 // Of the peers that answer the second time, one is new, and one has lost its disk too.
 func TestASecondUnpackingOfABundleFoundsNothing(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2, 3)
 	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
 	must(0, os.Remove(filepath.Join(f.DataDir(founder.At(1)), "..", "founder-a")))

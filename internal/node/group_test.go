@@ -30,7 +30,7 @@ func (p farPort) Accept() (net.Conn, error) {
 
 // Site e was away when a was founded, and is the only one that is not installed again.
 func TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2, 3)
 	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
 	f.ports[4] = farPort{f.ports[4]}

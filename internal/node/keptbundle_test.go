@@ -20,7 +20,7 @@ func TestKeptBundlesFoundNothingWhileTheFifthSiteIsAway(t *testing.T) {
 	}
 	for name, age := range map[string]func(string) error{"old": dated(-25 * time.Hour), "a clock that is behind": dated(48 * time.Hour), "undated": os.Remove} {
 		t.Run(name, func(t *testing.T) {
-			f := newFounders(t)
+			f := newRestoredFounders(t)
 			must(0, age(filepath.Join(f.DataDir(founder), "..", "written.txt")))
 			must(0, os.WriteFile(filepath.Join(f.DataDir(founder.At(4)), "..", "founder-a"), []byte("founded"), 0o600))
 			path := f.unpack(f.FoundingText(founder))
@@ -54,5 +54,30 @@ func TestALateSiteJoinsThreeThatVoteThoughTheFourthIsLost(t *testing.T) {
 	f.open(1, 2, 3)
 	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Minute); !founded || err != nil {
 		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+}
+
+func TestFourFreshBundlesOfInitFoundNothing(t *testing.T) {
+	f := newFounders(t)
+	f.open(1, 2, 3)
+	f.ports[4].Close()
+	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+}
+
+func TestFiveBundlesOfLastYearFoundNothingButJoinALedgerThatRuns(t *testing.T) {
+	f := newFounders(t)
+	must(0, os.WriteFile(filepath.Join(f.DataDir(founder), "..", "written.txt"), []byte(time.Now().AddDate(-1, 0, 0).Format(time.RFC3339)), 0o600))
+	path := f.unpack(f.FoundingText(founder))
+	f.open(1, 2, 3, 4)
+	if founded, err := f.start(path, time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("beside four new peers, founded is %t, and the error %v", founded, err)
+	}
+	for site := range f.states {
+		f.states[site].Store(&health.Replica{State: health.Following})
+	}
+	if founded, err := f.start(path, time.Minute); !founded || err != nil {
+		t.Errorf("beside peers that vote, founded is %t, and the error %v", founded, err)
 	}
 }

@@ -52,6 +52,13 @@ func (n *node) adopt(m *clustermap.Map) {
 	nudge(n.unsaved)
 }
 
+// honour refuses some serials that the node's own side of a fork has not revoked.
+func (n *node) honour(serials []string) {
+	if n.Cluster.Honour(serials) {
+		nudge(n.mapChanged)
+	}
+}
+
 // awaitAnyMap asks until the node has a copy. After a change of authority there is none until the map's replicas have caught up.
 func (n *node) awaitAnyMap(ctx context.Context) error {
 	for {

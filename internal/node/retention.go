@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // retentionPoll lets the map's replicas sign, between two looks, any version that they had applied at the first.
@@ -15,13 +16,14 @@ const retentionPoll = 2 * admin.PollInterval
 
 // A retentionGuard hides the retention from a coordinator whose copy of the map may be old, as after a start or while it is
 // cut off. The period may have been lengthened since, and what one leader deletes is gone from all five sites.
+// It also hides it at the base level. That log has no measured time, so a new leader could not tell a leap of the clocks from a long stop.
 type retentionGuard struct {
 	current atomic.Bool // the map's replicas had a leader, and nothing newer, at the last two looks
 }
 
 func (g *retentionGuard) topologyOf(m *clustermap.Map) *protocol.Topology {
 	t := m.Topology
-	if !g.current.Load() {
+	if !g.current.Load() || t.Level == release.Base {
 		t.Retention = protocol.Retention{}
 	}
 	return &t

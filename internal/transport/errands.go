@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // The transport answers two questions by itself, for any node. Like the notices of standby.go, their frames are of kind 0.
@@ -35,9 +36,18 @@ func (t *Transport) padded(frame []byte, peer protocol.Node) []byte {
 	return slices.Clip(frame[:2+protocol.PingBytes(t.config.Self, peer)])
 }
 
+// pingFor fills a jumbo packet on every way, once all nodes answer that.
+func (t *Transport) pingFor(peer protocol.Node) []byte {
+	if t.config.Cluster.Map().Topology.Level >= release.Guards {
+		return slices.Clip(ping)
+	}
+	return t.padded(ping, peer)
+}
+
 // errands is what a node remembers of those questions, for one peer.
 type errands struct {
 	awaitsMap atomic.Bool // a copy is costly to check, so only one is read for each question
+	offering  atomic.Bool // see offer.go
 	pongs     atomic.Uint64
 	pingedAt  atomic.Pointer[time.Time] // all callers share the pings, or a stolen operator's credential could fill the links
 }
@@ -57,6 +67,9 @@ func (t *Transport) AskForMap(peer protocol.Node) {
 		s := t.sender(route{peer, protocol.Loose})
 		s.awaitsMap.Store(true)
 		s.queue.push(binary.BigEndian.AppendUint64(slices.Clone(mapAsk), t.config.Cluster.Map().Version), time.Now())
+		if s.link.Load() == nil && t.config.Credential.Generation > 0 && !s.offering.Swap(true) {
+			go t.offerMap(peer, &s.offering)
+		}
 	}
 }
 
@@ -82,7 +95,7 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 				delete(before, peer)
 			} else if due && s.pingedAt.CompareAndSwap(last, &now) {
 				sent++
-				s.queue.push(t.padded(ping, peer), now)
+				s.queue.push(t.pingFor(peer), now)
 			}
 		}
 	}
@@ -92,9 +105,9 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 // runErrand takes a frame of this file's.
 func (t *Transport) runErrand(from protocol.Node, frame []byte) {
 	switch s := t.sender(route{from, protocol.Loose}); {
-	case bytes.Equal(frame, t.padded(ping, from)):
-		s.queue.push(t.padded(pong, from), time.Now())
-	case bytes.Equal(frame, t.padded(pong, from)):
+	case bytes.Equal(frame, ping), bytes.Equal(frame, t.padded(ping, from)):
+		s.queue.push(slices.Clip(pong[:len(frame)]), time.Now())
+	case bytes.Equal(frame, pong), bytes.Equal(frame, t.padded(pong, from)):
 		s.pongs.Add(1)
 	case asksForMap(frame):
 		m := t.config.Cluster.Map()

@@ -122,9 +122,12 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, peer protocol.Node
 
 // welcome is the listener's half of the handshake.
 func (t *Transport) welcome(raw *listen.Conn) (*conn, *receiver, error) {
-	c := newConn(raw, tls.Server, t.config.Credential.ServerConfig())
+	c := newConn(raw, tls.Server, withOffers(t.config.Credential.ServerConfig()))
 	if err := c.handshake(t.ctx); err != nil {
 		return nil, nil, err
+	}
+	if c.ConnectionState().NegotiatedProtocol == offerProtocol {
+		return nil, nil, cmp.Or(t.takeOffer(raw, c), io.EOF)
 	}
 	from, err := t.identify(c)
 	if err != nil {
@@ -149,6 +152,9 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 	id, err := pki.Peer(&state)
 	if err != nil {
 		return protocol.Node{}, err
+	}
+	if err := t.config.Cluster.CheckRenewal(&state); err != nil {
+		return protocol.Node{}, fmt.Errorf("%s: %w", id, err)
 	}
 	if !t.config.Cluster.Map().Admits(id.Role, id.Name, id.Serial) && id.Role.IsNode() {
 		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)

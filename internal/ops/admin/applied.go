@@ -31,7 +31,7 @@ type Applied struct {
 
 // Applied asks the replicas of the cluster's map.
 func (c *Client) Applied(ctx context.Context) Applied {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := c.withTimeout(ctx, attemptTimeout, coldTrips)
 	defer cancel()
 	var maps [protocol.Sites]*clustermap.Map
 	var hidden [protocol.Sites]error

@@ -35,6 +35,8 @@ const (
 type Client struct {
 	// Adopt is offered each copy of the map whose signatures are good. By default the cluster adopts it.
 	Adopt func(*clustermap.Map)
+	// Honour, if set, is given the serials that have been revoked on another side of a fork.
+	Honour func([]string)
 	// AskPeer, if set, asks a node for its copy at its peer port. Give the answer to [Client.Take].
 	AskPeer func(protocol.Node)
 	// Retired, if set, has [Client.AllCopies] take the copies that were signed under its retired authorities, from nodes that have no other. Set it while no call is under way.
@@ -45,6 +47,8 @@ type Client struct {
 	dial        cluster.DialFunc
 	heard       atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
 	fence       fence
+	otherSide   otherSide
+	trips       trips
 	connections int // to one node, at most; or every poll of a paused node would leave one waiting
 	later       atomic.Pointer[cluster.LaterMapError]
 
@@ -143,6 +147,7 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	if r.api {
 		base = at.APIURL()
 	}
+	ctx, answered := c.trips.watch(ctx, r.node.Site)
 	request, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, nil, err
@@ -153,8 +158,12 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
 	defer response.Body.Close()
+	answered()
 	// This is checked for each answer, so a revocation also holds for a connection that is open.
 	id, err := pki.Peer(response.TLS)
+	if err == nil {
+		err = c.cluster.CheckRenewal(response.TLS)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
@@ -226,6 +235,7 @@ func isForbidden(err error) bool {
 // If the map's replicas cannot vouch for it, and the reports name a later version, it fetches that and takes as long again.
 // The error says that the nodes refuse the client's credential, so that the lack of their reports means nothing, or that this program is too old.
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	timeout = c.allowFor(timeout, 2*coldTrips)
 	first, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	learning, stop := context.WithTimeout(first, timeout/2)

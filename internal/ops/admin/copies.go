@@ -3,7 +3,6 @@ package admin
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -95,9 +94,9 @@ func (c *Copies) sitesOf(m *clustermap.Map) (sites protocol.SiteSet) {
 
 // addCopies asks the nodes of one version for any other.
 func (c *Client) addCopies(ctx context.Context, of *clustermap.Map, copies *Copies) (sites protocol.SiteSet) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := c.withTimeout(ctx, attemptTimeout, coldTrips)
 	defer cancel()
-	path := fmt.Sprintf("/map?after=%d&unless=%x", of.Version, of.HashOf(of.Version))
+	path := anyCopyBut(of)
 	if c.Retired != nil {
 		path += "&saved=yes"
 	}

@@ -24,7 +24,7 @@ import (
 //
 // More may have lost theirs. So a replica that votes leaves a record with all four peers, at every start, and a founder also waits a little
 // for its fourth answer. Two peers that have kept their records then stop a second founding, and so does one that can be reached.
-// A bundle that is no longer fresh needs all four peers, so that one record stops it wherever that is, or three that vote already.
+// Only a restore's fresh bundle makes do with three peers. Any other needs all four, so that one record stops it wherever that is, or three that vote already.
 
 // foundedToken is recorded for a replica that votes, by a peer that lacks its true token. No unpacking has it.
 const foundedToken = "founded"

@@ -10,11 +10,12 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // A Reach is how far a map's revocations have got.
 type Reach struct {
-	// Saved has the sites at which they are on the disk of some node. The map's replicas do not count, since a founding does without those.
+	// Saved has the sites at which they are on the disks of one coordinator's replicas. A founding asks a majority of each coordinator.
 	Saved     protocol.SiteSet
 	Lacking   []protocol.Node // these answer, and lack one in memory or on disk
 	Unreached []protocol.Node
@@ -22,6 +23,29 @@ type Reach struct {
 
 // Lasts reports whether the revocations would outlast the loss of the map and of any two sites.
 func (r Reach) Lasts() bool { return r.Saved.Len() >= protocol.Majority }
+
+// keepsRevocations reports whether a node is of a coordinator that has started. No other group is sure never to be removed.
+func keepsRevocations(m *clustermap.Map, node protocol.Node) bool {
+	return node.Role == protocol.Coordinator && slices.Contains(m.Topology.Coordinators, node.Group)
+}
+
+// Unheard lists the coordinators of which no majority has shown a copy. If there are none, some copy has each confirmed revocation.
+func (c *Copies) Unheard() (groups []string) {
+	m, heard := clustermap.Furthest(c.Maps), map[uint16]protocol.SiteSet{}
+	for _, holders := range c.Holders {
+		for _, node := range holders {
+			if keepsRevocations(m, node) {
+				heard[node.Group] |= protocol.SetOf(node.Site)
+			}
+		}
+	}
+	for _, group := range m.Topology.Coordinators {
+		if heard[group].Len() < protocol.Majority {
+			groups = append(groups, health.GroupName(protocol.Node{Role: protocol.Coordinator, Group: group}))
+		}
+	}
+	return groups
+}
 
 // AwaitRevocations waits until the revocations of the cluster's map [Reach.Lasts], or ctx ends.
 // It then gives the other nodes as long again, and one more attempt.
@@ -33,6 +57,7 @@ func (c *Client) AwaitRevocations(ctx context.Context) (reach Reach) {
 	endSoon := sync.OnceFunc(func() { time.AfterFunc(time.Since(began)+attemptTimeout, cancel) })
 	var mu sync.Mutex
 	saved := map[protocol.Node]bool{} // by those that have answered
+	byGroup := map[uint16]protocol.SiteSet{}
 	settled := func(node protocol.Node) bool {
 		has, err := c.hasSavedRevocations(ctx, node, m)
 		mu.Lock()
@@ -40,8 +65,10 @@ func (c *Client) AwaitRevocations(ctx context.Context) (reach Reach) {
 		if err != nil {
 			return reach.Lasts()
 		}
-		if saved[node] = has; has && node.Role != protocol.Map {
-			reach.Saved |= protocol.SetOf(node.Site)
+		if saved[node] = has; has && keepsRevocations(m, node) {
+			if byGroup[node.Group] |= protocol.SetOf(node.Site); byGroup[node.Group].Len() > reach.Saved.Len() {
+				reach.Saved = byGroup[node.Group]
+			}
 		}
 		if reach.Lasts() {
 			endSoon()

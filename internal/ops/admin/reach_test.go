@@ -13,13 +13,13 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// Only the shard's replicas run, and none can reach the map. Some have disks that save nothing.
+// Only the coordinator's replicas run, and none can reach the map. Some have disks that save nothing.
 func TestARevocationLastsOnlyOnceThreeSitesHaveSavedIt(t *testing.T) {
 	for _, sound := range []protocol.Site{protocol.Majority - 1, protocol.Majority} {
 		memnet.Run(t, func(t *testing.T) {
 			b := newBed(t)
-			operator, shards := b.operator(), b.cluster.NodesOf(protocol.Shard)
-			for _, node := range shards {
+			operator, replicas := b.operator(), b.cluster.NodesOf(protocol.Coordinator)
+			for _, node := range replicas {
 				c := b.client(b.credential(node, 0))
 				c.Adopt = func(m *clustermap.Map) {
 					if c.cluster.Adopt(m); node.Site < sound {
@@ -32,7 +32,7 @@ func TestARevocationLastsOnlyOnceThreeSitesHaveSavedIt(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 			defer cancel()
 			reach := operator.AwaitRevocations(ctx)
-			if reach.Lasts() != (sound == protocol.Majority) || !slices.Equal(reach.Lacking, shards[sound:]) || len(reach.Unreached) != len(b.cluster.AllNodes())-len(shards) {
+			if reach.Lasts() != (sound == protocol.Majority) || !slices.Equal(reach.Lacking, replicas[sound:]) || len(reach.Unreached) != len(b.cluster.AllNodes())-len(replicas) {
 				t.Errorf("with %d sound disks, the reach is %+v", sound, reach)
 			}
 		})

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -14,13 +15,21 @@ const (
 	usualTrip = 2 * timing.RoundTrip
 	// coldTrips is what a request takes on a new connection: a round trip each for TCP, TLS and the request, and one to spare.
 	coldTrips = 4
-	// longestWait leaves time to answer within [RequestTimeout].
-	longestWait = RequestTimeout - timing.Failover
+	// commandTrips is the most that any request takes: the call itself, a gathering of reports, a commit, and signatures that each need a gathering.
+	commandTrips = 4*coldTrips + 1
 )
 
 // allowFor lengthens a timeout for work that takes some round trips, if those are slow.
 func allowFor(usual time.Duration, trips int, trip time.Duration) time.Duration {
-	return min(usual+time.Duration(trips)*max(min(trip, longestWait)-usualTrip, 0), longestWait)
+	return usual + time.Duration(trips)*max(min(trip, timing.LongestRoundTrip)-usualTrip, 0)
+}
+
+// waiting gives a handler that waits for other nodes as long to answer as the slowest network needs.
+func waiting(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		allowUntil(w, time.Now().Add(allowFor(RequestTimeout, commandTrips, timing.LongestRoundTrip)))
+		handler.ServeHTTP(w, r)
+	}
 }
 
 // medianTrip returns the round trip that most replicas have, so that two slow sites lengthen no wait.

@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,23 @@ func checkAddresses(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node
 		taken = append(taken, nodes)
 	}
 	return nil
+}
+
+// interfaceAddrs is replaced by tests.
+var interfaceAddrs = net.InterfaceAddrs
+
+// ownHosts returns those of some nodes' hosts that have an address of this machine. Every machine has loopback, so that does not count.
+func ownHosts(nodes ...map[protocol.Node]Endpoint) (hosts []string) {
+	own, _ := interfaceAddrs() // without which no host is known to be this one
+	for host, addresses := range lookUpHosts(nodes) {
+		if slices.ContainsFunc(own, func(address net.Addr) bool {
+			network, isIP := address.(*net.IPNet)
+			return isIP && !network.IP.IsLoopback() && slices.Contains(addresses, network.IP.String())
+		}) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // lookUpHosts returns the addresses of each host.

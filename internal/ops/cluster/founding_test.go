@@ -16,7 +16,7 @@ func TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain(t *testing.T) {
 		}
 		c.newest.Store(next)
 		bundle := must(must(ReadOffline(c.OfflineDir(), c)).WriteFounder(c, node, t.TempDir()))
-		if dated := exists(bundle.nodeFile(node, writtenName)); dated != restored || bundle.BundleIsFresh(node, time.Now()) != restored {
+		if written, dated := bundle.BundleWritten(node); dated != restored || (time.Since(written).Abs() < 24*time.Hour) != restored {
 			t.Errorf("restored is %t, and dated %t", restored, dated)
 		}
 	}

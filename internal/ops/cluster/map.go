@@ -40,10 +40,23 @@ func (c *Cluster) Adopt(m *clustermap.Map) (adopted bool) {
 		if old != nil && (m.Version <= old.Version || !m.Extends(old) || m.Epoch() > old.Epoch() && (clustermap.Succession{Old: old, New: m}).Check() != nil) {
 			return false
 		}
+		if old != nil {
+			m = m.Honouring(old.RevokedElsewhere())
+		}
 		if c.newest.CompareAndSwap(old, m) {
 			return true
 		}
 	}
+}
+
+// Honour has c's map, and all that it adopts later, refuse some serials that another side of a fork has revoked. It reports whether that is news.
+func (c *Cluster) Honour(serials []string) (changed bool) {
+	for old := c.newest.Load(); old != nil; old = c.newest.Load() {
+		if m := old.Honouring(serials); c.newest.CompareAndSwap(old, m) {
+			return m != old
+		}
+	}
+	return false
 }
 
 // AllNodes lists the nodes of the map: validators, coordinators, shards, and its own replicas.

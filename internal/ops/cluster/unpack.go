@@ -76,7 +76,7 @@ func OpenBundle(from, dir string) (*Unpacking, error) {
 			return nil, err
 		}
 	}
-	return u, cmp.Or(u.checkHost(), u.checkOthers(trust))
+	return u, cmp.Or(u.checkHost(), u.checkOthers(trust), u.checkRepeat())
 }
 
 func exists(path string) bool {
@@ -145,6 +145,9 @@ func (u *Unpacking) addNode(name string) error {
 	if err != nil {
 		return err
 	}
+	if own, err := pki.LoadCredential(filepath.Join(home, credentialName), filepath.Join(u.from, trustName)); err == nil && own.Supersedes(credential) && !cameFrom(home, source) {
+		return fmt.Errorf("%s has been renewed since %s was written: remove every copy of that bundle", name, u.from)
+	}
 	for _, file := range []string{filepath.Join("nodes", name, credentialName), trustName, FileName, checkersName} {
 		if !isNew && cameFrom(home, source) && u.replaces(file) {
 			return fmt.Errorf("%s is in the first bundle of %s, which is installed, and would replace this host's %s: remove every copy of the bundle. "+
@@ -152,6 +155,20 @@ func (u *Unpacking) addNode(name string) error {
 		}
 	}
 	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, HadCredential: bytes.Equal(held, brought), generation: credential.Generation})
+	return nil
+}
+
+// checkRepeat refuses a bundle whose nodes have had all that it brings, if it would put a public file back.
+func (u *Unpacking) checkRepeat() error {
+	news := func(n BundledNode) bool { return !n.HadCredential || n.NewCoinKey }
+	if len(u.Nodes) == 0 || u.NewTrust || slices.ContainsFunc(u.Nodes, news) {
+		return nil
+	}
+	for _, file := range []string{FileName, checkersName} {
+		if u.replaces(file) {
+			return fmt.Errorf("%s has been unpacked before, and would replace this host's %s: remove every copy of it", u.from, file)
+		}
+	}
 	return nil
 }
 
@@ -192,6 +209,7 @@ func ownFile(home, source string) string {
 }
 
 // checkHost refuses a new node if the directory has nodes, and all of them are another host's.
+// If it has none, this machine's addresses may show that it is another host. Behind address translation they show nothing.
 func (u *Unpacking) checkHost() error {
 	if !exists(filepath.Join(u.from, FileName)) {
 		return nil
@@ -206,20 +224,42 @@ func (u *Unpacking) checkHost() error {
 			here = append(here, at.Host)
 		}
 	}
+	if len(here) == 0 {
+		return u.checkMachine(bundle)
+	}
 	for _, node := range u.Nodes {
-		if !node.New || len(here) == 0 {
-			continue
-		}
-		bundle.RunAs(node.Node, node.generation)
-		if m, err := bundle.ReadMap(node.Node); err == nil { // the file lacks a node that is being moved
-			bundle.Adopt(m)
-		}
-		if host := bundle.HostOf(node.Node, node.generation).Host; host != "" && !slices.Contains(here, host) {
+		if host := node.newHost(bundle); host != "" && !slices.Contains(here, host) {
 			return fmt.Errorf("%s is for %s, but %s has the nodes of %s: take the bundle to its host. If those are one machine, give it one name in your cluster file, and write the bundle again",
 				node.Dir, host, u.dir, slices.Min(here))
 		}
 	}
 	return nil
+}
+
+func (u *Unpacking) checkMachine(bundle *Cluster) error {
+	for _, node := range u.Nodes {
+		host := node.newHost(bundle)
+		if host == "" {
+			continue
+		}
+		if own := ownHosts(bundle.Nodes, map[protocol.Node]Endpoint{node.Node: {Host: host}}); len(own) > 0 && !slices.Contains(own, host) {
+			return fmt.Errorf("%s is for %s, but this machine is %s: take the bundle to its host", node.Dir, host, slices.Min(own))
+		}
+		break // a bundle is for one host
+	}
+	return nil
+}
+
+// newHost returns the host of a node that is new, or "".
+func (n BundledNode) newHost(bundle *Cluster) string {
+	if !n.New {
+		return ""
+	}
+	bundle.RunAs(n.Node, n.generation)
+	if m, err := bundle.ReadMap(n.Node); err == nil { // the file lacks a node that is being moved
+		bundle.Adopt(m)
+	}
+	return bundle.HostOf(n.Node, n.generation).Host
 }
 
 // checkOthers refuses a bundle after which another of the host's nodes could not start.

@@ -32,8 +32,9 @@ const (
 //
 // Those have its own dates, so none outlives it, and none depends on the clock of the machine that issued it.
 type Authority struct {
-	pair  tls.Certificate
-	until time.Time // when the certificates that it issues expire
+	pair    tls.Certificate
+	until   time.Time // when the certificates that it issues expire
+	renewal Renewal   // that those name
 }
 
 // NewAuthority makes an authority with a fresh key. The label is only for people to read.
@@ -66,7 +67,7 @@ func newAuthority(label string, from time.Time, lifetime time.Duration) (*Author
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pair, pair.Leaf.NotAfter}, nil
+	return &Authority{pair: pair, until: pair.Leaf.NotAfter}, nil
 }
 
 // LoadAuthority reads what [Authority.Save] wrote.
@@ -78,7 +79,7 @@ func LoadAuthority(path string) (*Authority, error) {
 	if !pair.Leaf.IsCA {
 		return nil, fmt.Errorf("%s is an ordinary credential: use the authority's file that `kestrel init` wrote", path)
 	}
-	return &Authority{pair, pair.Leaf.NotAfter}, nil
+	return &Authority{pair: pair, until: pair.Leaf.NotAfter}, nil
 }
 
 // Save writes the authority's certificate and key to a new secret file.
@@ -98,7 +99,7 @@ func (a *Authority) Expires() time.Time { return a.until }
 
 // IssuingFor returns the same authority, whose certificates last no longer than some time from now.
 func (a *Authority) IssuingFor(lifetime time.Duration) *Authority {
-	return &Authority{a.pair, slices.MinFunc([]time.Time{a.until, time.Now().Add(lifetime).UTC().Truncate(time.Second)}, time.Time.Compare)}
+	return &Authority{a.pair, slices.MinFunc([]time.Time{a.until, time.Now().Add(lifetime).UTC().Truncate(time.Second)}, time.Time.Compare), a.renewal}
 }
 
 // Issue makes a credential with a fresh key. Only a node's can serve, and then
@@ -119,7 +120,7 @@ func (a *Authority) issue(role protocol.Role, name string, generation uint64, ho
 	template := &x509.Certificate{
 		NotBefore:   a.pair.Leaf.NotBefore,
 		NotAfter:    a.until,
-		Subject:     pkix.Name{OrganizationalUnit: []string{role.String()}, CommonName: name},
+		Subject:     pkix.Name{OrganizationalUnit: []string{role.String()}, CommonName: name, ExtraNames: a.renewal.names()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
