@@ -48,7 +48,7 @@ func TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst(t *testing.T) {
 
 // The other two refuse connections, so there is no answer to wait for.
 func TestTwoPeersFoundNoReplicaThoughTheOthersAreKnownToBeDown(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2)
 	f.ports[3].Close()
 	f.ports[4].Close()
