@@ -96,6 +96,7 @@ type heldCoin struct {
 	money.Coin
 	expiry int64
 	entry  entry
+	lost   bool // the cluster says so of its payment
 }
 
 // A madePayment is one of the wallet's own.
@@ -213,7 +214,7 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 	for _, h := range absent {
 		gone[h.Coin], losses = true, append(losses, Loss{w.name, h.Payment, true, h.Value, h.entry.Reference, h.entry.Key})
 	}
-	unspent, _, err := lookUp(ctx, c, inputs...)
+	unspent, _, err := lookUp(ctx, c, slices.DeleteFunc(inputs, func(coin money.Coin) bool { return gone[coin] })...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -246,7 +247,7 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 		for key, row := range a.tx.Ascend(a.key(coinTable), bigEndian(uint64(max(since.Unix(), 1)))) {
 			var e entry
 			if decodeRow(row, &e); e.Received != 0 {
-				held = append(held, heldCoin{must(money.DecodeCoin(e.Coin)), int64(binary.BigEndian.Uint64(key[len(a.key(coinTable)):])), e})
+				held = append(held, heldCoin{must(money.DecodeCoin(e.Coin)), int64(binary.BigEndian.Uint64(key[len(a.key(coinTable)):])), e, false})
 			}
 		}
 		return held
@@ -258,7 +259,9 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 	if held, err = withoutConfirmed(ctx, c, held); err != nil {
 		return nil, err
 	}
-	unspent, _, err := lookUp(ctx, c, mapAll(held, func(h heldCoin) money.Coin { return h.Coin })...)
+	// The restore may have lost a version of the coin key too, and could then answer no question about a lost payment's coins.
+	doubted := slices.DeleteFunc(slices.Clone(held), func(h heldCoin) bool { return h.lost })
+	unspent, _, err := lookUp(ctx, c, mapAll(doubted, func(h heldCoin) money.Coin { return h.Coin })...)
 	return slices.DeleteFunc(held, func(h heldCoin) bool {
 		exists := len(unspent) > 0 && unspent[0] == h.Coin
 		if exists {
@@ -280,7 +283,7 @@ func withoutConfirmed(ctx context.Context, c Cluster, held []heldCoin) ([]heldCo
 	}
 	reasons, err := clearOutcomes(ctx, c, mapAll(asked, func(h heldCoin) money.Ref { return money.Ref{Expiry: h.expiry, Digest: h.entry.Digest} }))
 	for i, reason := range reasons {
-		if reason.Answer() != api.Answer_ANSWER_CONFIRMED {
+		if asked[i].lost = reason == api.Reason_REASON_LOST_IN_RESTORE; reason.Answer() != api.Answer_ANSWER_CONFIRMED {
 			doubted = append(doubted, asked[i])
 		}
 	}
