@@ -18,7 +18,7 @@ Only the last option was built.
 | A bundle founds nothing after a day. | Five old bundles too. | A slow installation must begin again, and so must all that earlier releases wrote. |
 | **After a day, a bundle needs all five sites.** | Four old bundles, also of earlier releases. | A slow installation needs its fifth site. |
 
-The second reader found an option that I had missed, and it is the next to build: only a restore is promised a start with four sites, so the bundles of `init` could always need five.
+The second reader found an option that I had missed, and [it is now built](bugs/1461-fresh-or-very-old-bundles-found-a-second-ledger.md): only a restore is promised a start with four sites, so the bundles of `init` always need five. So is the third option, with 30 days and for dated bundles only.
 The licence cures the rest, if it answers a fresh nonce and `offline/` is never copied or put back. The day is a guess at how long carrying bundles takes.
 I first meant to read the date from the credential, but certificates have their authority's dates.
 
@@ -45,7 +45,7 @@ So they resume here too, without the payment. Disks that ignore fsync do that in
 
 **A false `vouch`** is asked for only in that state, so nothing that answers can refute it. A standby has its original's name and address, so the map never shows it.
 A peer's log may have the standby's nonce, but a nonce of the old host's own last boot looks the same ([274](bugs/274-the-word-revives-a-fenced-original.md)). `TestNoPaymentIsLostByAFalseVouch` shows it.
-One thing is left to try: a peer that remembers the standby may answer the operator though it cannot reach the old host, and its report does not say what it remembers.
+A peer that remembers the standby may answer the operator though it cannot reach the old host, and [its report now refutes the word](bugs/1460-status-offers-a-word-that-a-peer-refutes.md).
 
 **A false `--destroyed`, or a second store with a second `offline/`.** Sites that are cut off look destroyed, and two desks that share nothing cannot learn of each other.
 `TestASecondStoreWithASecondOfflineFoundsNoSecondLedger` shows it.

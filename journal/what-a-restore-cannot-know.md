@@ -1,6 +1,6 @@
 # What a restore cannot know
 
-2027-01-09. A second reader found that the proof holds for a silent provider, and refuted it for a false claim. All the rest has cures that are still to be built.
+2027-01-09. A second reader found that the proof holds for a silent provider, and refuted it for a false claim. [Bug 1462](bugs/1462-build-does-not-use-all-its-evidence.md) has since narrowed the succession and the time.
 
 ## Payments that nobody claims
 
@@ -13,10 +13,14 @@ Only waiting for the backup before each confirmation would avoid that, and would
 
 I first argued the same of a provider that claims the payment in both runs. That holds only for today's claims. If each confirmation carried the sites' signatures, and a claim had to show them, nobody could claim a rejected payment.
 
+But we promise that true claims in the documented text lose nothing, and released clients, which must go on working, keep no signatures. So a restore must redo a claim that has none, and a liar would send just that.
+Take two runs in which a provider signs two payments of one coin, and claims the second. That was confirmed in one run, and rejected in the other. The restore has the same input in both.
+Signatures could only prove some true claims, which are redone anyway. `TestAFalseClaimRevivesNoRejectedPayment` shows it. If anyone claims the first payment, neither is redone until the operator chooses.
+
 ## A succession that nobody claims
 
 The build could demand the present issuer's address, as it does the supply. That stops every restore by the released manual, since any of them might lack a first succession.
-`TestABuildNoticesALostSuccession` shows the loss. [A claimed one](bugs/1045-build-drops-a-claimed-succession.md) now stops the build.
+So it does only if a surviving map expects another issuer. `TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup` shows what is left. [A claimed one](bugs/1045-build-drops-a-claimed-succession.md) now stops the build.
 
 ## The time, if a coordinator's log may lack its end
 

@@ -41,7 +41,7 @@ of them agree on it and the groups bear it out. Otherwise the command refuses, a
 	// Use it if the map's leader acted on false reports, or too few replicas are left. See journal/bugs/880-replacing-the-authority-takes-the-map-back.md.
 	drop := cmd.Flags().Bool("drop-unsigned", false, "leave out any later version that the replicas have applied but not signed")
 	// This allows a founding while a coordinator has no majority. It is off because a confirmed revocation may then be lost.
-	// Use it if those replicas cannot be started first. See journal/bugs/1126-where-a-revocation-does-not-hold.md.
+	// Use it if those replicas cannot be started first. See journal/bugs/1465-founding-from-parts-of-sites.md.
 	partial := cmd.Flags().Bool("without-coordinators", false, "go on though fewer than three replicas of some coordinator answer, and so perhaps lose a revocation")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster

@@ -24,7 +24,7 @@ A replica whose first start comes over a day after `init` or `restore fetch` wai
 
 ## What is left
 
-Bundles that are used twice within their first day, which `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger` shows. Five sites that are all installed again, or four with an earlier release's program.
+See [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md), which narrows it further.
 
 ## Attack
 

@@ -1,6 +1,6 @@
 # 1048. A kept first bundle puts back its cluster file and credentials
 
-Partly mended. 2027-01-09. K56 in the list of 1bac1a95, from a review.
+Mended, but for hosts behind address translation. 2027-01-09. K56 in the list of 1bac1a95, from a review.
 
 ## How it showed
 
@@ -24,7 +24,15 @@ An operator who copies first bundles, and does not move them, must remove them b
 
 ## What is left
 
-A kept bundle of a job or a renewal still replaces later files. A host with no nodes takes any first bundle: behind address translation it cannot tell which name is its own.
+Three more cases were mended later.
+
+| `unpack` refuses | test |
+|---|---|
+| a credential that [a renewal](1466-renewed-certificate-stays-good.md) has replaced | `TestAKeptRenewalPutsNoCertificateBack` |
+| a bundle that has nothing new for its nodes, and would replace `cluster.toml` | `TestAKeptBundleOfAJobPutsNoClusterFileBack` |
+| a first bundle on an empty machine that has another host's address, and not its own host's. That may wait 5 s for a name server. | `TestAnEmptyHostRefusesAnothersFirstBundle` |
+
+Behind address translation, an empty machine has nothing that tells which host it is.
 
 ## Attack
 

@@ -24,4 +24,7 @@ The backup then lacks the lost revocation, as the cluster does.
 
 An outside test resumed the three old replicas of the map, and did not restart the backup. They had a leader, so the backup went on claiming, and the restore lost 655 of 1,447 confirmed payments.
 To hear a map does not show that the groups obey it. Replicas now tell the backup their version of the map, and nothing counts as current while two of a group have a later one than the backup.
-The test is `TestABackupClaimsNothingByAMapThatTheGroupsHaveLeftBehind`. Nodes of 1bac1a95 tell no version. A store that 1bac1a95 wrote in this state verifies until a new backup has carried it on.
+The test is `TestABackupClaimsNothingByAMapThatTheGroupsHaveLeftBehind`. Nodes of 1bac1a95 tell no version.
+
+A store that 1bac1a95 wrote in this state still verified. `verify` now goes by the coordinators' own logs too, and fails if a shard that owns ranges at their end, or a home, has no log (`TestAStoreThatLacksAShardWhichItsMapNeverHadDoesNotVerify`).
+It does not notice a shard that was also drained again in that time. The plan of a restore lists that shard's payments as lost.

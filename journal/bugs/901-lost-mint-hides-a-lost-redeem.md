@@ -18,7 +18,7 @@ The test is `TestALostMintHidesNoLostRedeem`.
 ## Cost
 
 A script that restores with `--supply` alone is now refused in just those cases, with a message that names the flag. Demanding it always would also have stopped restores that can hide nothing.
-So leaving the flag out states that nothing was ever redeemed. If that is false, and a network's very first redeem is lost unclaimed beside an equal mint, the build cannot know.
+So leaving the flag out states that nothing was ever redeemed. If that is false, and a network's very first redeem is lost unclaimed beside an equal mint, the build cannot know: it has just the input of a restore that lost no order, for which the released command must work. `TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint` shows it.
 
 ## Attack
 

@@ -24,7 +24,7 @@ The restore of 1bac1a95 refuses a file with the new line, so the operator needs 
 ## What is left
 
 If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets. A journal that was begun late still says that it covers the whole time.
-We thought of dating the stop by the latest claim. One provider could then make all others look short.
+[1462](1462-build-does-not-use-all-its-evidence.md) dates the stop by the latest claim too.
 
 ## Attack
 

@@ -1,6 +1,6 @@
 # 913. A retention that is dated ahead lets a later leap delete outcomes
 
-Mended from level 1 on. 2027-01-09.
+Mended. 2027-01-09.
 
 ## How it showed
 
@@ -19,10 +19,11 @@ The test is `TestARetentionThatIsDatedAheadLetsNoLaterLeapPruneEarly`.
 
 The time in which a coordinator had no leader is never made up, where a new retention used to do that. Once a retention has been set, one entry a second has five more bytes for good.
 
-## What is left
+## At level 0
 
-A log of level 0 cannot pass the clock on. So before `upgrade finalise`, a leader that is elected during such a leap still takes the wrong date (`TestANewLeaderOfTheBaseLevelPrunesOnTime`).
-With no record of measured time, that leader cannot tell a leap from a long stop. It could only prune nothing at level 0, which would fill the disks of a cluster that relies on its retention.
+A log of level 0 cannot pass the clock on. So before `upgrade finalise`, a leader that is elected during such a leap still took the wrong date.
+With no record of measured time, that leader cannot tell a leap from a long stop. So a node now shows its coordinator no retention at level 0 (`TestNoCoordinatorOfTheBaseLevelIsShownARetention`).
+The cost is that such a cluster's disks grow from its upgrade until `upgrade finalise`.
 
 ## Attack
 

@@ -15,6 +15,8 @@ import (
 
 // An otherSide has, for each site, the revocations that its last copy had and ours lacks.
 type otherSide struct {
+	atStart sync.Once
+
 	mu      sync.Mutex
 	revoked [protocol.Sites][]string
 }
@@ -35,7 +37,7 @@ func (o *otherSide) note(site protocol.Site, serials []string) (borneOut []strin
 // compareWith asks a node for its copy, if ours may be that of a founding which has failed.
 func (c *Client) compareWith(ctx context.Context, node protocol.Node) {
 	held := c.cluster.Map()
-	if held.FoundedFrom == 0 || c.Honour == nil {
+	if held.FoundedFrom == 0 || c.Honour == nil || c.credential.Role == protocol.Map { // no replica runs on such a version
 		return
 	}
 	ctx, cancel := c.withTimeout(ctx, attemptTimeout, coldTrips)
