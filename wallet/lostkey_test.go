@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
 )
 
 // A keylessLedger has also lost the coin key of every coin that was made after its backup.
