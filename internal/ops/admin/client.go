@@ -49,6 +49,7 @@ type Client struct {
 	fence       fence
 	otherSide   otherSide
 	trips       trips
+	clocks      siteClocks
 	connections int // to one node, at most; or every poll of a paused node would leave one waiting
 	later       atomic.Pointer[cluster.LaterMapError]
 
@@ -159,6 +160,7 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	}
 	defer response.Body.Close()
 	answered()
+	c.clocks.note(r.node.Site, response.Header)
 	// This is checked for each answer, so a revocation also holds for a connection that is open.
 	id, err := pki.Peer(response.TLS)
 	if err == nil {

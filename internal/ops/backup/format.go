@@ -146,6 +146,8 @@ type Record struct {
 	Damage string `json:"damage,omitempty"`
 	// Alarms has, by their kinds, those that a restart must not end.
 	Alarms map[string]Alarm `json:"alarms,omitempty"`
+	// SitesLead is how far most sites' clocks were ahead of the backup's, by which the other times are.
+	SitesLead time.Duration `json:"sites_lead_ns,omitzero"`
 	// Identified says that the store's identity has been written. An earlier release wrote none.
 	Identified bool `json:"identified,omitzero"`
 }

@@ -67,6 +67,8 @@ type Config struct {
 	Store      store.Store
 	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
+	// SitesLead, if set, is [admin.Client.SitesLead].
+	SitesLead func() time.Duration
 
 	BaseEvery      time.Duration
 	BytesPerSecond int // at which checkpoints are copied, and at which the store is read back. Logs have no limit.
@@ -219,7 +221,9 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 		return Record{}, false
 	}
 	record := *next
-	record.At = time.Now().UTC()
+	if record.At = time.Now().UTC(); s.SitesLead != nil {
+		record.SitesLead = s.SitesLead()
+	}
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
 }

@@ -33,8 +33,17 @@ type StoredLog struct {
 	// Complete says that the group was drained and removed, and that all its log is here.
 	Complete bool
 
-	reader  Reader
-	history history
+	sitesLead time.Duration // see [Record.SitesLead]
+	reader    Reader
+	history   history
+}
+
+// ListedAt returns At by the sites' clocks. Those outvote the backup's, unless the reader's own shows that they were ahead.
+func (l *StoredLog) ListedAt(now time.Time) time.Time {
+	if bySites := l.At.Add(l.sitesLead); l.sitesLead < 0 || !bySites.After(now) {
+		return bySites
+	}
+	return l.At
 }
 
 // NewLog returns the log of a group of which the store has only the files of its first checkpoint, if those.
@@ -104,6 +113,7 @@ func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unus
 		l := r.NewLog(group, nil)
 		_, l.From = g.inOrder()
 		l.Last, l.At, l.history.BaseGroup, logs[group] = l.From.At, s.Base.At, g, l
+		l.sitesLead = newest.SitesLead
 	}
 	for record, err := range r.records(ctx, s.Base.Number, newest.Number) {
 		if err != nil {
@@ -113,7 +123,7 @@ func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unus
 			if logs[run.Group] == nil {
 				logs[run.Group] = r.NewLog(run.Group, nil)
 			}
-			logs[run.Group].add(run, record.At, unused[run.Object.String()])
+			logs[run.Group].add(run, record, unused[run.Object.String()])
 			delete(unused, run.Object.String())
 		}
 		s.takeWord(record, logs)
@@ -150,7 +160,7 @@ func (r Reader) findBase(ctx context.Context, newest Record, wanted uint64) (Bas
 	return ref, nil
 }
 
-func (l *StoredLog) add(run Run, at time.Time, excluded bool) {
+func (l *StoredLog) add(run Run, listing Record, excluded bool) {
 	switch {
 	case l.Ended != "":
 	case excluded:
@@ -159,7 +169,7 @@ func (l *StoredLog) add(run Run, at time.Time, excluded bool) {
 		l.Ended = fmt.Sprintf("the backup never had entries %d to %d", l.Last.Index+1, run.After.Index)
 	default:
 		if l.history.runs = append(l.history.runs, run); run.Last.Index > l.Last.Index {
-			l.Last, l.At = run.Last, at
+			l.Last, l.At, l.sitesLead = run.Last, listing.At, listing.SitesLead
 		}
 	}
 }

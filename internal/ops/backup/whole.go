@@ -17,10 +17,10 @@ import (
 
 // WholeUpTo returns the moment up to which a restore from the source has all payments. It is zero if the source lacks anything.
 func (s *Source) WholeUpTo() time.Time {
-	if s.Lacks != "" {
+	if s.Lacks != "" || s.Newest.CurrentAt.IsZero() {
 		return time.Time{}
 	}
-	return s.Newest.CurrentAt
+	return s.Newest.CurrentAt.Add(min(s.Newest.SitesLead, 0)) // or a fast clock would have claims begin too late
 }
 
 // Err says what the source lacks, if anything.

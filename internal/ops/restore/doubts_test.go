@@ -74,3 +74,23 @@ func TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
+	const lag = 30 * time.Minute
+	d, trueTime := newDesk(t).base(), time.Now()
+	d.pass(1)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(trueTime.Add(-lag)))
+		d.Next.SitesLead = lag
+		d.Append(home, d.entries[home][d.shipped[home]].Data)
+		check(d.Flush(t.Context()))
+		// At first the desk's clock agrees with the backup's, so the sites were ahead.
+		for _, wantLead := range []bool{true, false} {
+			lead := time.Until(time.Unix(must(d.Plan(t.Context(), allDestroyed)).LogTime-d.Machines.Limits.WindowSeconds, 0))
+			if lead > time.Minute != wantLead {
+				t.Errorf("%s after the backup's end, the new time is %s more than a window ahead", time.Since(trueTime), lead)
+			}
+			time.Sleep(2 * lag)
+		}
+	})
+}

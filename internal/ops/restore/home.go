@@ -17,7 +17,7 @@ type home struct {
 	// end is how its log ends. It belongs to the replay until that is over.
 	end struct {
 		time        int64
-		lead        int64 // by which log time was ahead of the backup's clock
+		lead        int64 // by which log time was ahead of the hosts' clocks
 		needsStamps bool
 		between     []protocol.Tag // see [coordinator.Follower.BetweenAttempts]
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
@@ -131,6 +132,9 @@ func (w *Ledger) Work(ctx context.Context) error {
 		if reached := min(h.end.time, h.log.StoredAt.Unix()); now < reached && w.Audit != 0 {
 			return fmt.Errorf("this machine's clock says %s, but the cluster was still running at %s: set it right, since it decides which claims can be true",
 				w.Now.UTC().Format(time.RFC3339), time.Unix(reached, 0).UTC().Format(time.RFC3339))
+		}
+		if w.Audit == 0 { // the lead is an earlier build's, on which the hosts have gained since
+			h.end.lead = max(h.end.lead-max(now-h.log.StoredAt.Unix(), 0)/timing.CatchUpFactor, 0)
 		}
 		h.Learn(w.placement.Handovers)
 		w.Report.LogTime = max(w.Report.LogTime, max(now+h.end.lead, h.end.time)+w.Machines.Limits.WindowSeconds+1)

@@ -268,7 +268,7 @@ func (p *planning) openLogs(ctx context.Context) error {
 	p.Unfenced = unfenced(p.newest, p.groups(), p.records, &p.Destroyed)
 	for _, group := range p.groups() {
 		stored := p.storedLog(group)
-		log := &Log{Group: group, Stored: stored.Entries(ctx), Length: stored.Last.Index - stored.From.At.Index, StoredAt: stored.At}
+		log := &Log{Group: group, Stored: stored.Entries(ctx), Length: stored.Last.Index - stored.From.At.Index, StoredAt: stored.ListedAt(p.input.Now)}
 		survivors, err := p.survivors(stored)
 		if err == nil {
 			log.Tail, err = TailOf(stored.Last, survivors, p.Vouched)
@@ -280,7 +280,7 @@ func (p *planning) openLogs(ctx context.Context) error {
 			return err
 		}
 		log.Complete = log.Complete || stored.Complete
-		told := LogPlan{Group: group, Stored: stored.Last.Index, StoredAt: stored.At, Kept: len(log.Entries), Complete: log.Complete}
+		told := LogPlan{Group: group, Stored: stored.Last.Index, StoredAt: log.StoredAt, Kept: len(log.Entries), Complete: log.Complete}
 		if told.Kept > 0 {
 			told.Keeper = log.Keeper.String()
 		}
