@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
@@ -21,6 +24,9 @@ import (
 const (
 	// pingTimeout lets two nodes open a connection each way, and lose a few packets as they do.
 	pingTimeout = timing.GiveUp
+	// The nodes of one machine begin pingsAtOnce pings that may need connections, and then one in each pingSpacing.
+	pingsAtOnce = 200
+	pingSpacing = timing.Tick / 5
 	// maxPingsBytes bounds the list of nodes in a request, and holds the names of thousands.
 	maxPingsBytes = 256 << 10
 )
@@ -35,19 +41,58 @@ func (p Port) servePings(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), allowFor(pingTimeout, 2*coldTrips, trip))
 	defer cancel()
-	_ = json.NewEncoder(w).Encode(p.Unreached(ctx, nodes)) // fails only if the caller has gone
+	var unreached []protocol.Node
+	if p.Credential.Role == protocol.Map { // whose heartbeats try the peer ports
+		unreached, nodes = p.Client.silentReplicas(ctx, nodes), nil
+	}
+	_ = json.NewEncoder(w).Encode(append(unreached, p.Unreached(ctx, nodes)...)) // fails only if the caller has gone
 }
 
-// SurveyWays is [Client.Survey], and then adds the nodes' pings to their reports, so that those show which sites can be spared.
+// silentReplicas returns those of some replicas of the map whose admin ports give no answer before ctx ends.
+func (c *Client) silentReplicas(ctx context.Context, nodes []protocol.Node) []protocol.Node {
+	replicas := maps.Clone(c.cluster.Map().Nodes)
+	maps.DeleteFunc(replicas, func(n protocol.Node, _ clustermap.Endpoint) bool {
+		return n.Role != protocol.Map || !slices.Contains(nodes, n)
+	})
+	answering := health.SitesOf(c.GatherAt(ctx, replicas))
+	return slices.DeleteFunc(nodes, func(n protocol.Node) bool { return n.Role == protocol.Map && answering.Has(n.Site) })
+}
+
+// SurveyWays is [Client.Survey], and then adds the nodes' pings and a call at each API port to their reports, so that those show which sites can be spared.
 func (c *Client) SurveyWays(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
 	m, reports, err := c.Survey(ctx, timeout)
 	if err == nil && len(reports) > 0 {
-		trip := medianTrip(reports)
-		ctx, cancel := context.WithTimeout(ctx, allowFor(pingTimeout, 2*coldTrips, trip)+timeout)
-		defer cancel()
-		c.pingAll(ctx, reports, trip).addTo(reports)
+		var knocking sync.WaitGroup
+		for _, r := range reports {
+			if r.Validator != nil && r.Ready {
+				knocking.Go(func() { r.Validator.Shut = c.isShut(ctx, r, timeout) })
+			}
+		}
+		pings := c.pingAll(ctx, reports, timeout)
+		knocking.Wait()
+		pings.addTo(reports)
 	}
 	return m, reports, err
+}
+
+// isShut reports whether a validator's API port gives no answer. That may be so for us alone, which payments that it confirms meanwhile show.
+func (c *Client) isShut(ctx context.Context, before health.Report, timeout time.Duration) bool {
+	knocking, cancel := c.withTimeout(ctx, pingTimeout+timeout, coldTrips)
+	defer cancel()
+	if c.knock(knocking, before.Node) {
+		return false
+	}
+	asking, cancel := c.withTimeout(ctx, timeout, coldTrips)
+	defer cancel()
+	after := c.GatherAt(asking, map[protocol.Node]clustermap.Endpoint{before.Node: c.cluster.Map().Nodes[before.Node]})
+	return len(after) == 0 || after[0].Validator == nil || after[0].Validator.Confirmed <= before.Validator.Confirmed
+}
+
+// knock reports whether a validator's API port answers, which it does by refusing an operator.
+func (c *Client) knock(ctx context.Context, validator protocol.Node) bool {
+	_, _, err := c.do(ctx, call{node: validator, api: true})
+	_, heard := errors.AsType[refusal](err)
+	return heard
 }
 
 // pings has, for each node, those that it was asked to ping and those that gave no answer.
@@ -55,14 +100,21 @@ type pings map[protocol.Node]*pingRound
 
 type pingRound struct{ pinged, unreached []protocol.Node }
 
-// pingAll has each node ping those that it may come to depend on.
-func (c *Client) pingAll(ctx context.Context, reports []health.Report, trip time.Duration) pings {
-	all := pings{}
+// pingAll has each node ping those that it may come to depend on. Nodes that share a machine take turns, since a ping may open a connection each way.
+func (c *Client) pingAll(ctx context.Context, reports []health.Report, timeout time.Duration) pings {
+	all, trip, begun := pings{}, medianTrip(reports), map[string]int{}
 	var pinging sync.WaitGroup
 	for _, r := range reports {
-		own := &pingRound{pinged: r.MayNeed(reports)}
+		own, machine := &pingRound{pinged: r.MayNeed(reports)}, cmp.Or(r.Machine, r.Node.String())
+		wait := time.Duration(max(begun[machine]-pingsAtOnce, 0)) * pingSpacing
 		all[r.Node] = own
-		pinging.Go(func() { own.unreached = c.ping(ctx, r.Node, own.pinged, trip) })
+		begun[machine] += len(slices.DeleteFunc(slices.Clone(own.pinged), r.AlwaysPings))
+		pinging.Go(func() {
+			sleep.For(ctx, wait)
+			ctx, cancel := context.WithTimeout(ctx, allowFor(pingTimeout, 2*coldTrips, trip)+timeout)
+			defer cancel()
+			own.unreached = c.ping(ctx, r.Node, own.pinged, trip)
+		})
 	}
 	pinging.Wait()
 	return all
@@ -112,11 +164,11 @@ func (w *wayWatch) report() health.Report {
 		return r
 	}
 	topology := &w.port.Cluster.Map().Topology
-	role, needs := health.NeededBy(r.Node.Role)
-	groups := topology.Groups(role)
+	needed := topology.Nodes(r.NeededRoles()...)
+	groups := slices.DeleteFunc(needed, func(n protocol.Node) bool { return n.Site != 0 })
 	w.busy, w.turn = true, w.turn+1
 	go w.ping(slices.DeleteFunc(topology.Nodes(protocol.Coordinator, protocol.Shard, protocol.Checker), func(n protocol.Node) bool {
-		next := needs && n.Role == role && n.Group == groups[(int(r.Node.Group)+w.turn)%len(groups)]
+		next := len(groups) > 0 && n.At(0) == groups[(int(r.Node.Group)+w.turn)%len(groups)]
 		return !next && !r.AlwaysPings(n) && !slices.Contains(r.Unreached, n)
 	}))
 	return r

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -56,7 +55,7 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
-	pings := t.pingAll(limited, reports, trip)
+	pings := t.pingAll(ctx, reports, timeout)
 	testing.Wait()
 	pings.addTo(reports)
 	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
@@ -75,7 +74,8 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
 	for _, r := range reports {
 		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
-			r.Validator.Blocked, r.Validator.Passed = validators[at].Validator.Blocked, validators[at].Validator.Passed
+			tested := validators[at].Validator
+			r.Validator.Blocked, r.Validator.Passed, r.Validator.Shut = tested.Blocked, tested.Passed, tested.Shut
 		}
 	}
 	return m, reports, err
@@ -118,13 +118,10 @@ type testResult struct {
 	Confirmed uint64   `json:"confirmed"` // of its providers' payments, so far
 }
 
-// test returns what keeps payments from settling at one validator.
+// test returns what keeps payments from settling at one validator, and notes in its report if that is shut.
 func (t *Tester) test(ctx context.Context, before health.Report, path string) (blocked []string) {
-	knocked := make(chan error, 1)
-	go func() {
-		_, _, err := t.do(ctx, call{node: before.Node, api: true})
-		knocked <- err
-	}()
+	heard := make(chan bool, 1)
+	go func() { heard <- t.knock(ctx, before.Node) }()
 	var result testResult
 	body, _, err := t.do(ctx, call{node: before.Node, method: http.MethodPost, path: path})
 	if err != nil || json.Unmarshal(body, &result) != nil {
@@ -133,7 +130,7 @@ func (t *Tester) test(ctx context.Context, before health.Report, path string) (b
 	if result.Confirmed > before.Validator.Confirmed { // so providers do reach it, even if we cannot
 		return result.Failed
 	}
-	if _, heard := errors.AsType[refusal](<-knocked); !heard { // that port refuses operators
+	if before.Validator.Shut = !<-heard; before.Validator.Shut {
 		return append(result.Failed, "the API port of "+before.Node.String())
 	}
 	return result.Failed

@@ -55,14 +55,18 @@ func (s *Status) Needs(node protocol.Node, reports []Report) bool {
 
 // survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
 // a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
-// It must also reach a checker whose key they have, and both must have the coin key.
+// It must also reach every shard, and a checker whose key they have, and both must have the coin key.
 // Two sites must have such a validator, since a wallet believes no fewer. And a client must be able to start.
 func (s *Status) survives(lost protocol.SiteSet) bool {
 	if (s.listingSites() &^ lost).Len() < protocol.Majority {
 		return false
 	}
-	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() || !r.hasMap() })
+	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() || r.Validator.isShut() || !r.hasMap() })
 	checkers, shards := s.judges(protocol.Checker, lost), s.groupsOf(protocol.Shard)
+	for _, shard := range shards { // a payee asks whether its coin exists
+		leaders := shard.candidates(lost)
+		validators = slices.DeleteFunc(validators, func(r *Report) bool { return !shard.reachedBy(r, leaders, lost) })
+	}
 	for _, g := range s.groupsOf(protocol.Coordinator) {
 		leaders := g.candidates(lost)
 		for _, shard := range shards {
@@ -83,11 +87,11 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 	return working.Len() > 1
 }
 
-// listingSites returns those at which a validator runs. A client that starts must get the list of validators from three.
+// listingSites returns those at which a validator can be called. A client that starts must get the list of validators from three.
 func (s *Status) listingSites() (sites protocol.SiteSet) {
 	for _, g := range s.groupsOf(protocol.Validator) {
 		for site, r := range g.members {
-			if r != nil && (r.Ready || r.Validator != nil) {
+			if r != nil && (r.Ready || r.Validator != nil) && !r.Validator.isShut() {
 				sites |= protocol.SetOf(protocol.Site(site))
 			}
 		}
@@ -121,20 +125,24 @@ func (s *Status) sitesToSpare() int {
 	return max(spare, 0)
 }
 
-// NeededBy returns the role to whose replicas another sends payments, if it sends any.
-func NeededBy(role protocol.Role) (needed protocol.Role, needs bool) {
-	needed, needs = map[protocol.Role]protocol.Role{protocol.Validator: protocol.Coordinator, protocol.Coordinator: protocol.Shard}[role]
-	return needed, needs
+// NeededRoles lists those whose replicas a node sends payments or questions to. A validator of release 1bac1a95 cannot ping shards.
+func (r Report) NeededRoles() []protocol.Role {
+	switch {
+	case r.Validator != nil && r.Validator.Checkers != nil:
+		return []protocol.Role{protocol.Coordinator, protocol.Shard}
+	case r.Node.Role == protocol.Validator:
+		return []protocol.Role{protocol.Coordinator}
+	case r.Node.Role == protocol.Coordinator:
+		return []protocol.Role{protocol.Shard}
+	}
+	return nil
 }
 
-// SharesPayments reports whether two nodes are replicas of one coordinator or shard.
-func SharesPayments(a, b protocol.Node) bool {
-	return a.Role != protocol.Map && protocol.KindRaftLog.Allowed(a, b)
-}
+func arePeers(a, b protocol.Node) bool { return protocol.KindRaftLog.Allowed(a, b) }
 
 // AlwaysPings reports whether a node keeps a connection to another, so that a ping opens none.
 func (r Report) AlwaysPings(other protocol.Node) bool {
-	return SharesPayments(r.Node, other) || other.Role == protocol.Checker && r.Validator != nil && r.Validator.Checkers != nil
+	return arePeers(r.Node, other) || other.Role == protocol.Checker && r.Validator != nil && r.Validator.Checkers != nil
 }
 
 // NotePings adds to a report which of some nodes have answered no ping. That outweighs a validator's own word, which is older, and comes from small frames.
@@ -148,9 +156,9 @@ func (r *Report) NotePings(pinged, unreached []protocol.Node) {
 // MayNeed lists the ready replicas to which a ready node would send payments, were the leaders to change.
 // Those include its own group's, whose heartbeats fill no jumbo packet, and a validator's checkers.
 func (r Report) MayNeed(reports []Report) (nodes []protocol.Node) {
-	role, needs := NeededBy(r.Node.Role)
+	roles := r.NeededRoles()
 	for _, other := range reports {
-		if r.Ready && other.Ready && (needs && other.Node.Role == role || r.AlwaysPings(other.Node)) {
+		if r.Ready && other.Ready && (slices.Contains(roles, other.Node.Role) || r.AlwaysPings(other.Node)) {
 			nodes = append(nodes, other.Node)
 		}
 	}
@@ -194,14 +202,15 @@ func (s *Status) findBlockedWays(reports []Report) {
 			sound[g.first.At(site)] = true
 		}
 	}
-	var ways []string
+	ways := map[bool][]string{} // by whether they are the map's
 	for _, r := range reports {
 		for _, other := range r.Unreached {
-			if named := SharesPayments(r.Node, other) && r.Links.Down.Has(other.Site); sound[r.Node] && sound[other] && !named {
-				ways = append(ways, fmt.Sprintf("%s to %s", r.Node, other))
+			if named := arePeers(r.Node, other) && r.Links.Down.Has(other.Site); sound[r.Node] && sound[other] && !named {
+				ways[other.Role == protocol.Map] = append(ways[other.Role == protocol.Map], fmt.Sprintf("%s to %s", r.Node, other))
 			}
 		}
 	}
-	slices.Sort(ways)
-	s.note(Degraded, ways, "No ping is answered from %s.", "Payments may need that way after a change of leader. Let each of those hosts reach the other's peer port, with packets of every size.")
+	s.note(Degraded, slices.Sorted(slices.Values(ways[true])), "No call to the admin port is answered from %s.",
+		"The map's replicas sign its versions there, so nothing can be changed or revoked unless one reaches two others. Open the admin ports to all nodes.")
+	s.note(Degraded, slices.Sorted(slices.Values(ways[false])), "No ping is answered from %s.", "Payments may need that way after a change of leader. Let each of those hosts reach the other's peer port, with packets of every size.")
 }

@@ -1,0 +1,38 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestAValidatorWhoseAPIPortIsShutListsNothing(t *testing.T) {
+	s := healthyScene()
+	s["validator-0-a"].Validator.Shut, s["validator-0-b"].Validator.Shut = true, true
+	if status := s.diagnose(); !status.Settling || status.SitesToSpare != 0 {
+		t.Errorf("settling is %t, with %d sites to spare", status.Settling, status.SitesToSpare)
+	}
+}
+
+// wallOff has a node ping those that it may need, of which one role's do not answer.
+func (s scene) wallOff(name string, role protocol.Role) {
+	var reports []Report
+	for _, r := range s {
+		reports = append(reports, *r)
+	}
+	s[name].Unreached = slices.DeleteFunc(s[name].MayNeed(reports), func(n protocol.Node) bool { return n.Role != role })
+}
+
+func TestValidatorsThatReachNoShardServeNoPayee(t *testing.T) {
+	s := healthyScene()
+	for _, name := range []string{"validator-0-a", "validator-0-b"} {
+		s[name].Validator.Checkers = []protocol.Node{}
+		s.wallOff(name, protocol.Shard)
+	}
+	if status := s.diagnose(); status.SitesToSpare != 1 || !strings.Contains(fmt.Sprint(status.Problems), "validator-0-a to shard-0-a") {
+		t.Errorf("%d sites are spare, and the problems are %v", status.SitesToSpare, status.Problems)
+	}
+}
