@@ -29,3 +29,9 @@ func (n *node) consentsNeeded() int {
 	n.Log.Info("this is the replica's first start: it waits until it has reached all four of its peers' admin ports, or three that vote", "remedy", remedy)
 	return protocol.Sites - 1
 }
+
+// mayBeAwaitedUnawares reports whether a job has added this replica, and it has no copy of the map to say whether
+// that still awaits a founder. After a change of authority its bundle's copy cannot be read.
+func (n *node) mayBeAwaitedUnawares() bool {
+	return n.Cluster.Map().Version == 0 && n.Self.Role != protocol.Map && n.Cluster.Endpoint(n.Self).Generation > n.restore.Version
+}

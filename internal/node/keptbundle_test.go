@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
@@ -79,5 +81,16 @@ func TestFiveBundlesOfLastYearFoundNothingButJoinALedgerThatRuns(t *testing.T) {
 	}
 	if founded, err := f.start(path, time.Minute); !founded || err != nil {
 		t.Errorf("beside peers that vote, founded is %t, and the error %v", founded, err)
+	}
+}
+
+func TestANewReplicaThatCannotReadItsBundlesMapWaitsForAnother(t *testing.T) {
+	n, dir := claimant(t)
+	n.Cluster = must(cluster.Load(n.Cluster.Path()))
+	n.admin = admin.NewClient(n.Cluster, must(n.Cluster.NodeCredential(n.Self)))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if err := n.foundIfNew(stopped, dir); !errors.Is(err, context.Canceled) {
+		t.Errorf("it should wait for the map, and ended with %v", err)
 	}
 }

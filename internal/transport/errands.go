@@ -79,7 +79,7 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 	before := map[protocol.Node]uint64{} // how many pongs had come from each
 	for _, peer := range peers {
 		allowed := func(kind protocol.Kind) bool { return kind.Allowed(t.config.Self, peer) }
-		if t.knows(peer) && slices.ContainsFunc([]protocol.Kind{protocol.KindSubmit, protocol.KindLookup, protocol.KindCheck, protocol.KindOrders, protocol.KindRaftLog}, allowed) {
+		if t.knows(peer) && slices.ContainsFunc([]protocol.Kind{protocol.KindSubmit, protocol.KindLookup, protocol.KindCheck, protocol.KindKeyAsk, protocol.KindOrders, protocol.KindRaftLog}, allowed) {
 			before[peer] = t.sender(route{peer, protocol.Loose}).pongs.Load()
 		} else {
 			unreached = append(unreached, peer)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // linked reports whether neither of two members that answered says that their link is down, or had no answer to its ping.
@@ -125,13 +126,15 @@ func (s *Status) sitesToSpare() int {
 	return max(spare, 0)
 }
 
-// NeededRoles lists those whose replicas a node sends payments or questions to. A validator of release 1bac1a95 cannot ping shards.
+// NeededRoles lists those to which a node sends payments or questions. One of release 1bac1a95 can ping only the first.
 func (r Report) NeededRoles() []protocol.Role {
 	switch {
 	case r.Validator != nil && r.Validator.Checkers != nil:
 		return []protocol.Role{protocol.Coordinator, protocol.Shard}
 	case r.Node.Role == protocol.Validator:
 		return []protocol.Role{protocol.Coordinator}
+	case r.Node.Role == protocol.Coordinator && r.Levels.Has(release.Guards):
+		return []protocol.Role{protocol.Shard, protocol.Checker}
 	case r.Node.Role == protocol.Coordinator:
 		return []protocol.Role{protocol.Shard}
 	}

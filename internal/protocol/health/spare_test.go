@@ -21,11 +21,15 @@ func TestASiteIsSpareOnlyIfPaymentsWouldGetStampsWithoutIt(t *testing.T) {
 		keyless string
 		spare   int
 	}{
-		"all well":                      {spare: 2},
-		"one site's can be reached":     {change: func(s scene) { reach(s, Validator{Checkers: checkers[:1]}) }},
-		"two sites' can be reached":     {change: func(s scene) { reach(s, Validator{Checkers: checkers[:2]}) }, spare: 1},
-		"older validators all use one":  {change: func(s scene) { reach(s, Validator{Checker: "checker-0-a"}) }},
-		"a coordinator has two keys":    {change: func(s scene) { s["coordinator-0-e"].Coordinator.LacksKeys = checkers[2:] }, spare: 1},
+		"all well":                     {spare: 2},
+		"one site's can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:1]}) }},
+		"two sites' can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:2]}) }, spare: 1},
+		"older validators all use one": {change: func(s scene) { reach(s, Validator{Checker: "checker-0-a"}) }},
+		"a coordinator has two keys":   {change: func(s scene) { s["coordinator-0-e"].Coordinator.LacksKeys = checkers[2:] }, spare: 1},
+		"a coordinator's keys may be old": {change: func(s scene) {
+			s["coordinator-0-e"].Program = OwnProgram()
+			s.wallOff("coordinator-0-e", protocol.Checker)
+		}},
 		"two checkers have the key":     {keyless: "checker-0-c checker-0-d checker-0-e", spare: 1},
 		"three validators have the key": {keyless: "validator-0-d validator-0-e", spare: 1},
 		"a clock is slow":               {change: func(s scene) { s["coordinator-0-e"].Clock = time.Time{}.Add(-time.Hour) }, spare: 1},

@@ -29,8 +29,9 @@ func (s *Status) needsStamps() bool {
 }
 
 // lacksKeyOf reports whether a coordinator's replica could not check a checker's stamps.
+// lacksKeyOf counts a checker that the coordinator cannot reach, since a renewal changes the key.
 func (r *Report) lacksKeyOf(checker protocol.Node) bool {
-	return r.Coordinator != nil && slices.Contains(r.Coordinator.LacksKeys, checker)
+	return r.Coordinator != nil && (slices.Contains(r.Coordinator.LacksKeys, checker) || slices.Contains(r.Unreached, checker))
 }
 
 // Idle returns the validators and checkers among some reports that could do no other's work, though they run. Each needs the coin keys in use.

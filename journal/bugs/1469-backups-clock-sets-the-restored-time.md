@@ -1,0 +1,32 @@
+# 1469. A slow clock on the backup's host puts a restored cluster's time ahead
+
+Mended. 2027-01-09. An outside test of the operator's tools found it. It broke RT1 and S8.
+
+## How it showed
+
+The backup's clock was 30 minutes slow, and all others right. The restored cluster began 30 minutes ahead, so a guest reclaimed a reservation of 20 minutes after 34 s.
+
+## Cause
+
+A restore took log time less the date of the backup's record for the old cluster's lead over its hosts.
+
+## Fix
+
+Each record also says how far the middle one of the sites' clocks was ahead of the backup's. Every answer of every release has a date. A restore goes by the sites, unless its own clock has yet to reach their time, and so sides with the backup.
+A fast clock no longer makes the store's time too late either. The tester read that `--from-build` kept the earlier build's whole lead for ever. That now shrinks as it does in a cluster.
+
+## Tests
+
+`TestABackupsSlowClockDoesNotPutTheRestoredTimeAhead` and `TestOnlyThreeSitesShowThatAClockIsBehind`. The tester's script holds.
+
+## Cost
+
+A record has one more field while the clocks differ. If three sites' hosts were ahead, and are so still, the new time no longer allows for a cluster that ran on to within that error of the build.
+
+## What is left
+
+Records of 1bac1a95 have only the backup's clock.
+
+## Attack
+
+Nobody has attacked the fix yet.
