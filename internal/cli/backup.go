@@ -115,7 +115,7 @@ func runBackupCommand() *cobra.Command {
 		lines := logqueue.New(cmd.ErrOrStderr())
 		defer lines.Flush()
 		return backup.Ship(cmd.Context(), backup.Config{
-			Cluster: c, Credential: credential, Nodes: nodes, SitesLead: nodes.SitesLead, Store: r.Store, Log: slog.New(slog.NewJSONHandler(lines, nil)),
+			Cluster: c, Credential: credential, Nodes: nodes, Store: r.Store, Log: slog.New(slog.NewJSONHandler(lines, nil)),
 			Place: cmd.Flag("endpoint").Value.String() + " " + cmd.Flag("to").Value.String(), BaseEvery: *every, BytesPerSecond: int(*mib) << 20,
 		})
 	})

@@ -211,6 +211,8 @@ func (r *rig) Audit(ctx context.Context, h admin.Host) (admin.Audited, error) {
 	return admin.Audited{Number: r.applied(), Balanced: true}, err
 }
 
+func (*rig) SitesLead() time.Duration { return 0 }
+
 func (r *rig) Tell(_ context.Context, _ admin.Host, status admin.BackupStatus) error {
 	r.set(func() { r.told = status })
 	return nil

@@ -57,6 +57,7 @@ type Nodes interface {
 	Piece(ctx context.Context, h admin.Host, form admin.Form, blob storage.Blob, number int64) ([]byte, error)
 	Audit(context.Context, admin.Host) (admin.Audited, error)
 	Tell(context.Context, admin.Host, admin.BackupStatus) error
+	SitesLead() time.Duration
 }
 
 // A Config says what is shipped where.
@@ -67,8 +68,6 @@ type Config struct {
 	Store      store.Store
 	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
-	// SitesLead, if set, is [admin.Client.SitesLead].
-	SitesLead func() time.Duration
 
 	BaseEvery      time.Duration
 	BytesPerSecond int // at which checkpoints are copied, and at which the store is read back. Logs have no limit.
@@ -221,9 +220,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 		return Record{}, false
 	}
 	record := *next
-	if record.At = time.Now().UTC(); s.SitesLead != nil {
-		record.SitesLead = s.SitesLead()
-	}
+	record.At, record.SitesLead = time.Now().UTC(), s.Nodes.SitesLead()
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
 }
