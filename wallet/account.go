@@ -13,7 +13,7 @@ import (
 
 // The tables of a store. A key is the table, then the owner's name and a zero
 // byte, then what is listed here. Coins are in their canonical bytes, and other values in JSON or packed (codec.go).
-// Package kv seals the values. The keys are in the clear.
+// Package kv seals the values, and hides the keys if the store has a passphrase.
 const (
 	genesisTable = 'g' // of the whole store: genesis
 	// These are of the whole store too. One that has no count is of version 4 or 5: see [Store.convert].
@@ -23,6 +23,7 @@ const (
 	callerTable   = 'z' // name → callerRow
 	deviceTable   = 'x' // a device's address, as text → deviceRow
 	fenceTable    = 'f' // → fenceRow
+	heardTable    = 'H' // → heard
 
 	ownerTable   = 'o' // → owner
 	balanceTable = 'b' // → totals
@@ -33,7 +34,7 @@ const (
 	coinTable      = 'c' // its payment's expiry or 0 if a salvage could not find that, payment id, index → entry
 	spendableTable = 's' // class, time of entry, payment id, index → coin
 	missingTable   = 'm' // likewise
-	heldTable      = 'h' // the expiry of an order, payment id, index → a coin that the order will redeem
+	heldTable      = 'h' // the expiry of an order, payment id, index, its digest unless of an earlier release → a coin that the order will redeem
 
 	// Nobody else has the details of a payment's change, whereas a receipt can be shown again.
 	paymentTable = kv.Precious // expiry, digest → saved
@@ -43,11 +44,13 @@ const (
 	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request, which its address alone identifies
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
 	keyTable     = 'k' // a caller's key → keyUse, or only the ref of the payment that was made under it
+	refusedTable = 'K' // a caller's key → true, if it was given while the wallet doubted every key
 	batchTable   = 'j' // a list's key, a zero byte, number → the ref of that batch's latest payment
 	listsTable   = 'y' // → lists
 	saleTable    = 'u' // a request's address, digest → the ref of one of its refunds
 
 	tokenTable      = 't' // payment id, index → takenToken
+	searchTable     = 'S' // payment id, index, amount → searched, while a search for that capture is unfinished
 	spentTokenTable = 'v' // payment id, index, clause → the ref of the latest payment that spends a reservation
 
 	deliveryTable = 'd' // digest → delivery, until the payee has taken the receipt

@@ -150,22 +150,9 @@ func takingsOf(capture money.Payment) money.Coin {
 	return capture.Coin(capture.ID(), len(capture.Outputs)-1)
 }
 
-// findUnspent returns the one of some captures whose coin exists, if any.
-func findUnspent(ctx context.Context, c Cluster, captures []money.Payment, coinOf func(money.Payment) money.Coin) (_ money.Payment, found bool, _ error) {
-	for some := range slices.Chunk(captures, api.MaxRequestItems) {
-		coins := mapAll(some, coinOf)
-		if unspent, _, err := lookUp(ctx, c, coins...); err != nil {
-			return money.Payment{}, false, err
-		} else if len(unspent) > 0 {
-			return some[slices.Index(coins, unspent[0])], true, nil
-		}
-	}
-	return money.Payment{}, false, nil
-}
-
 // findCapture records a capture that the wallet has forgotten, which brings its coin back.
 func (w *Wallet) findCapture(ctx context.Context, c Cluster, t Token, amount uint64) (Payment, error) {
-	p, found, err := findUnspent(ctx, c, t.captures(c.Info(), amount), takingsOf)
+	p, found, err := w.searchCaptures(c, t, amount, hasUnspent(ctx, c, takingsOf))
 	if !found {
 		return Payment{}, cmp.Or(maybePaid(err), errSpentInLostHistory)
 	}
@@ -236,7 +223,7 @@ func (w *Wallet) Reclaim(ctx context.Context, c Cluster, t Token, captured uint6
 func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint64) (Reclaimed, error) {
 	captures, rest := t.captures(c.Info(), captured), Reclaimed{Amount: t.Amount() - captured}
 	if rest.Amount == 0 {
-		return rest, checkAnySettled(ctx, c, captures)
+		return rest, w.checkAllCaptured(ctx, c, t)
 	}
 	known, err := read(w, func(a account) bool {
 		return slices.ContainsFunc(captures, func(p money.Payment) bool {
@@ -247,7 +234,7 @@ func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint
 	if rest.Repeated = known; known || err != nil {
 		return rest, err
 	}
-	p, found, err := findUnspent(ctx, c, captures, restOf)
+	p, found, err := w.searchCaptures(c, t, captured, hasUnspent(ctx, c, restOf))
 	if found {
 		_, err = w.Take(ctx, c, Receipt{p.Ref(), restOf(p)})
 	}
@@ -260,28 +247,4 @@ func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint
 		return Reclaimed{}, ErrCaptured
 	}
 	return Reclaimed{}, fmt.Errorf("nothing is left from a capture of %d: %w", captured, ErrCaptured)
-}
-
-// checkAnySettled is for captures of the whole amount, which leave the payer no coin to find.
-func checkAnySettled(ctx context.Context, c Cluster, captures []money.Payment) error {
-	var pruned []money.Payment
-	for some := range slices.Chunk(captures, api.MaxRequestItems) {
-		reasons, err := clearOutcomes(ctx, c, mapAll(some, func(p money.Payment) money.Ref { return p.Ref() }))
-		if err != nil {
-			return err
-		}
-		for i, reason := range reasons {
-			if result := (client.Result{Reason: reason}); result.Confirmed() {
-				return nil
-			} else if forgotten(result) {
-				pruned = append(pruned, some[i])
-			}
-		}
-	}
-	if _, found, err := findUnspent(ctx, c, pruned, takingsOf); found || err != nil {
-		return err
-	} else if len(pruned) > 0 {
-		return fmt.Errorf("it is too old for the cluster to say whether all of it was captured: %w", ErrCaptured)
-	}
-	return fmt.Errorf("the merchant has not captured all of it: %w", ErrCaptured)
 }

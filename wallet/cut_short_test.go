@@ -71,3 +71,13 @@ func TestOldMirrorIsMarkedAfterAChangeThatWasCutShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAWalletOpensAfterAKillAsItStartsAMirror(t *testing.T) {
+	w := mirrored(t)
+	check(errors.Join(w.Close(), os.WriteFile(w.path+".second", nil, 0o600)))
+	s, err := wallet.Open(w.path, wallet.Options{Mirror: w.path + ".second"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	check(s.Close())
+}

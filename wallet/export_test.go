@@ -11,3 +11,14 @@ func SetNonces(t *testing.T, next func() uint64) {
 
 // ResumeOne is one of the calls that [Wallet.Resume] makes side by side, so that a test can choose their order.
 var ResumeOne = (*Wallet).resume
+
+// ForgetDigest makes a receipt's row one that an earlier release wrote.
+func (w *Wallet) ForgetDigest(r Receipt) error {
+	return w.update(func(a account) error {
+		var e entry
+		load(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), &e)
+		clear(e.Digest[:])
+		save(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), e)
+		return nil
+	})
+}

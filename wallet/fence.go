@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"kestrel.example/kestrel/internal/base/sleep"
@@ -16,21 +15,22 @@ import (
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
-// When a whole machine is put back, nothing on it shows that. So a store that has a mirror counts its changes at the cluster, in [marks].
+// When a whole machine is put back, nothing on it shows that. So a store that is no trial counts its changes at the cluster, in [marks].
 //
 //   - After it saves what must not happen twice, and before that takes effect, it saves the number of a new mark, and sends the mark.
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
 //
-// One mark shows every copy that is older than it. So a busy store need not send one for each change, and a call does not fail for want of one.
+// One mark shows every copy that is older than it, so the calls that are waiting share the next. A call does not fail for want of one.
 // [Store.Maintain] or [Store.Close] sends the mark that is then owed. See journal/wallet-marks.md.
 
 const (
-	// A store sends markBurst marks at will, and then one in each markInterval. It looks for others' as often.
-	markBurst    = 16
-	markInterval = 30 * time.Second
-	// markPatience is the longest that a call waits for a mark, which may need a shard that the call's own coins do not.
-	markPatience = 5 * time.Second
+	// A store is thorough over thoroughBurst marks at will, and then over one in each thoroughInterval. It looks for others' before as many calls.
+	// For the rest it takes one site's word, which halves a busy store's wait.
+	thoroughBurst    = 16
+	thoroughInterval = 30 * time.Second
+	// These are the longest that a call waits for a thorough mark, and for another. It may need a group that the call's own coins do not.
+	thoroughPatience, quickPatience = 5 * time.Second, time.Second
 	// lookLasts is how long a call's look also serves for its mark.
 	lookLasts = time.Second
 	// These bound a look, in steps between marks. With the default window they are 35 days, and a day for a store that has no [fenceRow].
@@ -53,21 +53,31 @@ type fenceRow struct {
 
 // A fence is what an open store knows of its marks.
 type fence struct {
-	row          atomic.Pointer[fenceRow]
-	looks, marks *rate.Limiter
-	checked      atomic.Bool             // a look has succeeded
-	owed         atomic.Bool             // some change has no mark after it
-	cluster      atomic.Pointer[Cluster] // the last that a mark was meant for
+	row             atomic.Pointer[fenceRow]
+	looks, thorough *rate.Limiter
+	checked         atomic.Bool                   // a look has succeeded
+	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
+	tried           atomic.Pointer[chan struct{}] // closed when the next try at a mark ends
+	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
+	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
+	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
 
-	turn *semaphore.Weighted // for one look or mark at a time; it guards the rest
+	turn chan struct{} // holds a token during a look or a mark; it guards the rest
 	// These are of the last look that succeeded.
 	lookBegan, lookEnded time.Time
-	arrived              markPlace // the cluster is known to have the mark before this one
+	arrived              [twins]markPlace // the cluster is known to have that twin of the mark before this one
 }
 
 func newFence() *fence {
-	return &fence{looks: rate.NewLimiter(rate.Every(markInterval), markBurst), marks: rate.NewLimiter(rate.Every(markInterval), markBurst), turn: semaphore.NewWeighted(1)}
+	every := rate.Every(thoroughInterval)
+	f := &fence{looks: rate.NewLimiter(every, thoroughBurst), thorough: rate.NewLimiter(every, thoroughBurst), turn: make(chan struct{}, 1)}
+	f.tried.Store(new(make(chan struct{})))
+	return f
 }
+
+func (f *fence) hasMissedWithin(span time.Duration) bool { return isWithin(span, f.missedAt.Load()) }
+
+func isWithin(span time.Duration, at *time.Time) bool { return at != nil && time.Since(*at) < span }
 
 func fenceRowIn(tx *kv.Tx) *fenceRow {
 	row := new(fenceRow)
@@ -91,19 +101,21 @@ func (s *Store) inFencesTurn(ctx context.Context, c Cluster, do func(context.Con
 	if err := s.checkNetwork(c); err != nil {
 		return err
 	}
-	if err := s.fence.turn.Acquire(ctx, 1); err != nil {
-		return passing(errors.Join(errUnchecked, err))
+	select {
+	case s.fence.turn <- struct{}{}:
+		defer func() { <-s.fence.turn }()
+		return do(ctx, c)
+	case <-ctx.Done():
+		return passing(errors.Join(errUnchecked, ctx.Err()))
 	}
-	defer s.fence.turn.Release(1)
-	return do(ctx, c)
 }
 
 // briefly leaves a call at least half of its time.
-func briefly(ctx context.Context) (context.Context, context.CancelFunc) {
+func briefly(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	if deadline, has := ctx.Deadline(); has {
-		return context.WithTimeout(ctx, min(time.Until(deadline)/2, markPatience))
+		patience = min(time.Until(deadline)/2, patience)
 	}
-	return context.WithTimeout(ctx, markPatience)
+	return context.WithTimeout(ctx, patience)
 }
 
 // LookForLaterCopy asks the cluster whether another copy of the store has gone further, unless it has asked since the store was opened.
@@ -121,6 +133,11 @@ func (s *Store) LookForLaterCopy(ctx context.Context, c Cluster) error {
 	})
 }
 
+// IsLookGoingOn reports whether the cluster is answering a [Store.LookForLaterCopy] that is too long for one call, as after idle weeks.
+func (s *Store) IsLookGoingOn() bool {
+	return !s.hasLooked() && isWithin(thoroughInterval, s.fence.answeredAt.Load())
+}
+
 // hasLooked is false while the absence of a row shows nothing.
 func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 
@@ -128,7 +145,7 @@ func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 // succeed. Later ones find a copy that runs beside this one, or a machine that was put back with its memory.
 func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
 	if s.fence.checked.Load() && s.fence.looks.Allow() {
-		ctx, cancel := briefly(ctx)
+		ctx, cancel := briefly(ctx, thoroughPatience)
 		defer cancel()
 		asked := time.Now()
 		s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
@@ -150,7 +167,7 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 	if needed, err := read(w, isNew); !needed {
 		return err
 	}
-	ctx, cancel := briefly(ctx)
+	ctx, cancel := briefly(ctx, thoroughPatience)
 	defer cancel()
 	if s.lookFirst(ctx, c) == nil || s.fence.row.Load().Unchecked || s.checkNetwork(c) != nil {
 		return nil
@@ -188,6 +205,7 @@ func (s *Store) look(ctx context.Context, c Cluster) error {
 		if err != nil {
 			return err
 		}
+		s.fence.answeredAt.Store(new(time.Now()))
 		if seen.next != from || s.fence.row.Load().Unchecked {
 			if err := s.record(ctx, m, seen); err != nil {
 				return err
@@ -241,7 +259,7 @@ func (s *Store) record(ctx context.Context, m marks, seen sighting) error {
 }
 
 func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
-	s.fence.owed.Store(false)
+	s.fence.marked.Store(s.fence.changes.Load())
 	row.Owed = false
 	for _, name := range ownersIn(tx) {
 		a := s.account(tx, name)
@@ -256,99 +274,141 @@ func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 
 // markChange follows the commit of what must not happen twice. A stale wallet does no such thing, and must not make the latest copy stale.
 func (w *Wallet) markChange(ctx context.Context, c Cluster) {
-	s := w.store
-	if !s.fenced || s.fence.owed.Load() && s.fence.row.Load().Owed && s.fence.marks.Tokens() < 1 || w.view(account.mayPay) != nil {
+	s, f := w.store, w.store.fence
+	if !s.fenced || w.view(account.mayPay) != nil {
 		return
 	}
-	ctx, cancel := briefly(ctx)
-	defer cancel()
-	if s.fence.owed.Store(true); s.fence.marks.Allow() {
-		s.fence.cluster.Store(new(c))
-		s.inFencesTurn(ctx, c, s.sendMarks)
-	}
-	if s.fence.owed.Load() && !s.fence.row.Load().Owed {
+	f.cluster.Store(new(c))
+	change := f.changes.Add(1)
+	if s.awaitMark(ctx, c, change); f.marked.Load() < change && !f.row.Load().Owed {
 		s.changeFence(func(row *fenceRow) { row.Owed = true })
+	}
+}
+
+// awaitMark waits for a mark that follows a change, and sends it unless another call does. While marks are failing, only a thorough one is awaited.
+func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64) {
+	f, thorough, patience := s.fence, s.fence.thorough.Allow(), quickPatience
+	if thorough {
+		patience = thoroughPatience
+	}
+	ctx, cancel := briefly(ctx, patience)
+	defer cancel()
+	waits := func() bool { return f.marked.Load() < change && (thorough || !f.hasMissedWithin(thoroughInterval)) }
+	for tried := f.tried.Load(); waits(); tried = f.tried.Load() {
+		select {
+		case <-*tried:
+		case f.turn <- struct{}{}:
+			if waits() {
+				s.sendMarks(ctx, c, thorough)
+			}
+			<-f.turn
+			return
+		case <-ctx.Done():
+			f.missedAt.Store(new(time.Now()))
+			return
+		}
 	}
 }
 
 // owesMark does not go by a stale store's row, since a later copy has sent what that asks for.
 func (s *Store) owesMark() bool {
+	if s.fence.marked.Load() < s.fence.changes.Load() {
+		return true
+	}
 	if row := s.fence.row.Load(); !s.fenced || !row.Owed && len(row.Revoked) == 0 {
-		return s.fence.owed.Load()
+		return false
 	}
 	w, err := s.Wallet(DefaultOwner)
-	return s.fence.owed.Load() || err == nil && w.view(account.mayPay) == nil
+	return err == nil && w.view(account.mayPay) == nil
 }
 
-// markNow sends any mark that is owed, however many the store has sent.
-func (s *Store) markNow(ctx context.Context, c Cluster) {
-	ctx, cancel := briefly(ctx)
-	defer cancel()
-	if s.owesMark() {
-		s.inFencesTurn(ctx, c, s.sendMarks)
+// SendOwedMarks tells the cluster of any change that an old copy of the store could not yet learn of, such as a [Store.Revoke].
+// [Store.Maintain] does so by itself.
+func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
+	if !s.owesMark() {
+		return nil
 	}
+	ctx, cancel := briefly(ctx, thoroughPatience)
+	defer cancel()
+	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, true) })
 }
 
 // sendMarks needs the turn.
-func (s *Store) sendMarks(ctx context.Context, c Cluster) (err error) {
-	if !s.owesMark() { // the call before has sent one for both
-		return nil
-	}
+func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err error) {
+	f := s.fence
+	defer func() {
+		var missedAt *time.Time
+		if err != nil {
+			missedAt = new(time.Now())
+		}
+		f.missedAt.Store(missedAt)
+		close(*f.tried.Swap(new(make(chan struct{}))))
+	}()
 	if err := s.db.Err(); err != nil { // the row in memory may then have a number that was never saved
 		return err
 	}
-	if time.Since(s.fence.lookEnded) > lookLasts { // or the new number could hide another copy's marks
+	if s.owesMark() && time.Since(f.lookEnded) > lookLasts { // or the new number could hide another copy's marks
 		if err := s.look(ctx, c); err != nil {
 			return err
 		}
 	}
-	m := s.marksAt(c)
+	if !s.owesMark() { // another call has sent it, or the look has shown this to be an old copy
+		return nil
+	}
+	changes := f.changes.Load()
+	if err = s.leaveNextMark(ctx, s.marksAt(c), thorough); err == nil {
+		f.marked.Store(changes)
+	} else {
+		f.changes.Add(1) // for any that only the row knew of
+	}
+	return err
+}
+
+// leaveNextMark needs the turn.
+func (s *Store) leaveNextMark(ctx context.Context, m marks, thorough bool) error {
 	at := m.lookFrom(s.fence.row.Load().Next)
 	if expiry := m.expiry(); at.Expiry < expiry {
 		at = markPlace{Expiry: expiry}
-	} else if at.Number > 0 && at != s.fence.arrived {
-		if err := m.ensure(ctx, m.numbered(markPlace{at.Expiry, at.Number - 1})); err != nil {
-			return err
-		}
 	}
-	if !s.owesMark() { // the look has shown this to be an old copy
-		return nil
-	}
-	s.fence.owed.Store(false)
-	defer func() { s.fence.owed.CompareAndSwap(false, err != nil) }()
 	var revoked [][]byte
 	next := markPlace{at.Expiry, at.Number + 1}
 	if err := s.changeFence(func(row *fenceRow) { row.Next, row.Owed, revoked = next, false, row.Revoked }); err != nil {
 		return err
 	}
-	for _, hash := range revoked { // first, since a copy asks about them once it has found the numbered mark
-		if err := m.leave(ctx, m.revoking(hash, at.Expiry)); err != nil {
-			return err
+	revocations := mapAll(revoked, func(hash []byte) money.Payment { return m.revoking(hash, at.Expiry) })
+	err := forBothTwins(ctx, func(ctx context.Context, t twin) (err error) {
+		var lacking []money.Payment
+		if at != s.fence.arrived[t] {
+			lacking, err = m.lackingBefore(ctx, t, at)
 		}
-	}
-	if err := m.leave(ctx, m.numbered(at)); err != nil {
+		if err == nil { // revocations go first, since a copy asks about them once it has found a numbered mark
+			err = m.leave(ctx, t, thorough || len(revoked) > 0, slices.Concat(revocations, lacking, m.run(at, 1))...)
+		}
+		if err == nil {
+			s.fence.arrived[t] = next
+		}
 		return err
-	}
-	if s.fence.arrived = next; len(revoked) == 0 {
-		return nil
+	})
+	if err != nil || len(revoked) == 0 {
+		return err
 	}
 	return s.changeFence(func(row *fenceRow) { row.Revoked = row.Revoked[len(revoked):] })
 }
 
 // keepMarking finishes a first look that is too long for any one call, looks again before the next would be long, and sends the marks that calls have left owing.
 func (s *Store) keepMarking(ctx context.Context, c Cluster, report func(error)) {
-	defer s.markNow(context.WithoutCancel(ctx), c)
+	defer s.SendOwedMarks(context.WithoutCancel(ctx), c)
 	run := func(do func(context.Context, Cluster) error) {
 		ctx, cancel := context.WithTimeout(ctx, maintainTimeout)
 		defer cancel()
 		report(s.inFencesTurn(ctx, c, do))
 	}
 	for looked := time.Now(); s.fenced && sleep.For(ctx, maintainInterval); {
-		if !s.fence.checked.Load() || time.Since(looked) > max(c.Info().AdmissionWindow, markInterval) {
+		if !s.fence.checked.Load() || time.Since(looked) > max(c.Info().AdmissionWindow, thoroughInterval) {
 			run(s.look)
 			looked = time.Now()
-		} else if s.owesMark() && s.fence.marks.Allow() {
-			run(s.sendMarks)
+		} else if s.owesMark() && !s.fence.hasMissedWithin(quickPatience) {
+			run(func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, s.fence.thorough.Allow()) })
 		}
 	}
 }

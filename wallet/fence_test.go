@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
@@ -180,15 +182,54 @@ func TestAMarkThatWasLostHidesNoLaterOne(t *testing.T) {
 	})
 }
 
-func TestABusyStoreSendsFewMarksAndLeavesNoneOwing(t *testing.T) {
+func TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLedger()
+		w := mirrored(t)
+		w.keepBusy(t, l)
+		old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+		must(w.Receive(t.Context(), l, sale))
+		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	})
+}
+
+// A ledgerAfar takes a while over each payment.
+type ledgerAfar struct{ *ledger }
+
+func (l ledgerAfar) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	time.Sleep(200 * time.Millisecond)
+	return l.ledger.Submit(ctx, raw)
+}
+
+func TestCallsThatWaitTogetherShareAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		sales, sent, began := l.give(w.Address(), 100, 1), len(l.outcomes), time.Now()
+		var calls sync.WaitGroup
+		for _, sale := range sales {
+			calls.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, sale)) })
+		}
+		if calls.Wait(); len(l.outcomes)-sent > 4 || time.Since(began) > 400*time.Millisecond {
+			t.Errorf("they took %d payments, and %v", len(l.outcomes)-sent, time.Since(began))
+		}
+	})
+}
+
+// keepBusyUnmarked leaves a mark owing.
+func (w testWallet) keepBusyUnmarked(t *testing.T, l *ledger) {
+	l.before = away
+	w.keepBusy(t, l)
+	l.before = nil
+}
+
+func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
 	for _, closes := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			l, w := newLedger(), mirrored(t)
 			w.keepBusy(t, l)
-			old, sent := w.snapshot(t), len(l.outcomes)
-			if w.keepBusy(t, l); len(l.outcomes) > sent {
-				t.Errorf("it has sent %d marks after its first %d", len(l.outcomes)-sent, sent)
-			}
+			old := w.snapshot(t)
+			w.keepBusyUnmarked(t, l)
 			ctx, stop := context.WithCancel(t.Context())
 			defer synctest.Wait()
 			defer stop()
@@ -208,8 +249,12 @@ func TestMarksKeepTheirBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
 		w.receiveAll(t, l, l.give(w.Address(), 1, 7))
-		if first := slices.Collect(maps.Keys(l.outcomes))[0]; first.ID(network).String() != "e656e6f2adec57e72eb122ceabe7e9bdd5da509ffb67faa94f14a8a6b3ccd526" {
-			t.Errorf("the first mark is %s", first.ID(network))
+		var ids []string
+		for ref := range l.outcomes {
+			ids = append(ids, ref.ID(network).String())
+		}
+		if slices.Sort(ids); !slices.Equal(ids, []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "ba9eaefde527bfbdc2f8820bf7c5bf721e0004c0b286d47046a0cb2762207f00"}) {
+			t.Errorf("the first mark is %s", ids)
 		}
 	})
 }
@@ -237,7 +282,7 @@ func TestAMarkThatIsOwedIsSentAfterACrash(t *testing.T) {
 		l, w := newLedger(), mirrored(t)
 		w.keepBusy(t, l)
 		old := w.snapshot(t)
-		w.keepBusy(t, l)
+		w.keepBusyUnmarked(t, l)
 		w.snapshot(t)().maintainFor(t, l, time.Second)
 		wantErrorIs(t, old().Check(t.Context(), l), wallet.ErrStale)
 	})
@@ -273,4 +318,76 @@ func TestAnOldCopyThatHasNotLookedCallsNoKeyUnpaid(t *testing.T) {
 	wantErrorIs(t, errorOf(old.Pay(ctx, ledgerAway{l}, stranger, 50, wallet.WithKey("k"))), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(old.PayList(ctx, ledgerAway{l}, linesOf(5), wages, wallet.GiveUp())), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(old.PayList(ctx, l, linesOf(5), wages, wallet.DryRun())), wallet.ErrStale)
+}
+
+// A ledgerInPart lacks a majority in the coordinators of some sites.
+type ledgerInPart struct {
+	*ledger
+	away []int
+}
+
+func (l ledgerInPart) lacks(ref money.Ref) bool {
+	return slices.Contains(l.away, ref.ID(network).Site())
+}
+
+func (l ledgerInPart) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	if l.lacks(must(new(money.Payment).Decode(raw))) {
+		<-ctx.Done()
+		return client.Result{}, ctx.Err()
+	}
+	return l.ledger.Submit(ctx, raw)
+}
+
+func (l ledgerInPart) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	results, err := l.ledger.Outcomes(ctx, refs...)
+	for i, ref := range refs {
+		if l.lacks(ref) {
+			results[i].Reason = api.Reason_REASON_UNAVAILABLE
+		}
+	}
+	return results, err
+}
+
+// Each sale is made by a store that has just been opened, and shown again to a copy from just before it.
+func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		first, second := ledgerInPart{l, []int{0, 1, 2}}, ledgerInPart{l, []int{2, 3, 4}}
+		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}} {
+			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
+			w = w.snapshot(t)()
+			if must(w.Receive(ctx, at[0], sale)); time.Since(began) > 2*time.Second {
+				t.Errorf("a sale took %v", time.Since(began))
+			}
+			wantErrorIs(t, errorOf(old().Receive(ctx, at[1], sale)), wallet.ErrDoubtful)
+		}
+	})
+}
+
+func TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+	check(w.Close())
+	heir := fromPhrase(t, l)
+	l.elapsed = time.Hour
+	sale := l.give(heir.Address(), 1, 7)[0]
+	must(heir.Receive(ctx, l, sale))
+	wantErrorIs(t, errorOf(open(t, w.path).Receive(ctx, l, sale)), wallet.ErrDoubtful)
+}
+
+func TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := open(t, putBackAfterPaying(t, l))
+	repeat := func() {
+		now := wallet.KeyMadeAt(time.Now().Add(l.elapsed))
+		wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 5, wallet.WithKey("k"), now)), wallet.ErrMaybePaid)
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(5), wages, now)), wallet.ErrMaybePaid)
+		wantErrorIs(t, errorOf(w.PrepareRedeem(ctx, l, 5, time.Hour, wallet.WithKey("r"), now)), wallet.ErrMaybePaid)
+	}
+	repeat()
+	w.Check(ctx, l)
+	check(w.Accept())
+	l.elapsed = time.Hour
+	repeat()
+	must(w.Pay(ctx, l, stranger, 5, wallet.WithKey("new"), wallet.KeyMadeAt(time.Now().Add(l.elapsed))))
 }

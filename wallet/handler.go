@@ -381,6 +381,11 @@ func (h handler) maintain(ctx context.Context, w *Wallet, in *walletapi.Maintain
 		err = w.Check(ctx, h.cluster)
 	case "accept":
 		err = w.Accept()
+	case "hold", "free":
+		var o *Order
+		if o, err = parseOrder([]byte(in.Order)); err == nil {
+			err = w.hold(o, in.Job == "hold")
+		}
 	case "check-all":
 		err = h.store.CheckAll(ctx, h.cluster)
 	case "accept-all":
@@ -397,7 +402,7 @@ func (h handler) callers(ctx context.Context, in *walletapi.CallersRequest) (_ *
 		out.Token, err = h.store.Grant(Caller{g.Name, Role(g.Role), int(g.CallsPerSecond)})
 	} else if in.Revoke != nil {
 		err = h.store.Revoke(*in.Revoke)
-		h.store.markNow(ctx, h.cluster)
+		h.store.SendOwedMarks(ctx, h.cluster)
 	}
 	all, unread := h.store.Callers()
 	out.Callers = mapAll(all, func(c Caller) *walletapi.Caller {

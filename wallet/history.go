@@ -28,6 +28,10 @@ type history struct {
 // history must be called within a change, since it may record the cluster's time.
 func (a account) history(info client.Info) history {
 	a.date(info)
+	return a.savedHistory(info)
+}
+
+func (a account) savedHistory(info client.Info) history {
 	o, _ := a.owner()
 	return history{a.mayPay() != nil, o.StaleAt, info}
 }
@@ -69,9 +73,11 @@ func (h history) mayLackDated(unix int64) bool {
 }
 
 // checkKeyIsNew is for a key that has no row.
-func (h history) checkKeyIsNew(key callerKey, made time.Time) error {
-	switch {
+func (a account) checkKeyIsNew(info client.Info, key callerKey, made time.Time) error {
+	switch h := a.history(info); {
 	case key.Name == "":
+	case h.lostUntil != 0 && a.tx.Get(a.key(refusedTable, []byte(key.Name))) != nil:
+		return mark(fmt.Errorf("the key %q was in use by the time the wallet lost some of its history, so %w: ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
 	case made.After(clusterTime(h.info).Add(callerClockError)):
 		return passing(errors.New("the key is dated in the future: set the caller's clock"))
 	case h.mayLackSince(made.Unix()):
@@ -106,5 +112,21 @@ func (w *Wallet) dateIfDoubted(c Cluster, err error) error {
 	if errors.Is(err, errLostHistory) {
 		w.update(func(a account) error { a.date(c.Info()); return nil })
 	}
+	return err
+}
+
+// noteDoubted is [Wallet.dateIfDoubted] for a call that may have a key. If that key is too old whenever it was made, the wallet remembers so,
+// since a caller may wrongly date each repeat with the present time.
+func (w *Wallet) noteDoubted(c Cluster, key callerKey, err error) error {
+	if err = w.dateIfDoubted(c, err); key.Name == "" || !errors.Is(err, errLostHistory) && !errors.Is(err, ErrStale) {
+		return err
+	}
+	w.update(func(a account) error {
+		row := a.key(refusedTable, []byte(key.Name))
+		if key.isNew(a) && a.tx.Get(row) == nil && a.savedHistory(c.Info()).mayLackSince(clusterTime(c.Info()).Unix()) {
+			save(a.tx, row, true)
+		}
+		return nil
+	})
 	return err
 }

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -39,8 +40,12 @@ func (s seed) cipher(purpose string) cipher.AEAD {
 	return must(chacha20poly1305.NewX(s.derive(purpose)))
 }
 
-func (s seed) fileKeys() kv.Keys {
-	return kv.Keys{Rows: s.cipher("rows"), State: s.cipher("state"), Mirror: s.cipher("mirror"), Digest: s.derive("digest")}
+func (s seed) fileKeys(version int) kv.Keys {
+	keys := kv.Keys{Rows: s.cipher("rows"), State: s.cipher("state"), Mirror: s.cipher("mirror"), Digest: s.derive("digest")}
+	if version >= hidingVersion {
+		keys.Names = must(aes.NewCipher(s.derive("names")))
+	}
+	return keys
 }
 
 // A header is the part of a wallet file that its mirror lacks: the seed, encrypted under the passphrase.
@@ -54,10 +59,27 @@ type header struct {
 
 // Version 5 adds fields to some rows, and a store of version 4 is read as one in which they are empty. Version 6 adds
 // the tree of hashes, the lines and packed rows. An older store is converted when it is opened, and keeps its header.
-const storeVersion, oldestStoreVersion = 6, 4
+// Version 7 hides the keys of its rows.
+const oldestStoreVersion, plainVersion, hidingVersion = 4, 6, 7
 
-func lock(s seed, passphrase string) []byte {
-	h := header{Version: storeVersion, Salt: []byte(rand.Text())}
+// lockStore returns the header and the keys for a new file. With no passphrase, anyone could read what it hid.
+func (s seed) lockStore(passphrase string) ([]byte, kv.Keys) {
+	version := hidingVersion
+	if passphrase == "" {
+		version = plainVersion
+	}
+	return lock(s, passphrase, version), s.fileKeys(version)
+}
+
+// versionOf is for a header that has been unlocked.
+func versionOf(text []byte) int {
+	var h header
+	json.Unmarshal(text, &h)
+	return h.Version
+}
+
+func lock(s seed, passphrase string, version int) []byte {
+	h := header{Version: version, Salt: []byte(rand.Text())}
 	h.Seed = kv.Seal(h.cipher(passphrase), s, nil)
 	h.Checksum = h.checksum()
 	return must(json.Marshal(h))
@@ -66,8 +88,8 @@ func lock(s seed, passphrase string) []byte {
 func unlock(text []byte, passphrase string) (seed, error) {
 	var h header
 	err := json.Unmarshal(text, &h)
-	if err != nil || h.Version < oldestStoreVersion || h.Version > storeVersion || h.Checksum != h.checksum() {
-		return nil, fmt.Errorf("its header %w, or is not of version %d to %d: keep the file, and restore the wallet to a new one", ErrDamaged, oldestStoreVersion, storeVersion)
+	if err != nil || h.Version < oldestStoreVersion || h.Version > hidingVersion || h.Checksum != h.checksum() {
+		return nil, fmt.Errorf("its header %w, or is not of version %d to %d: keep the file, and restore the wallet to a new one", ErrDamaged, oldestStoreVersion, hidingVersion)
 	}
 	s, err := kv.Unseal(h.cipher(passphrase), h.Seed, nil)
 	if err == nil {
@@ -82,7 +104,7 @@ func unlock(text []byte, passphrase string) (seed, error) {
 // LockKey encrypts a key under a passphrase, as a store's keys are.
 func LockKey(key money.PrivateKey, passphrase string) []byte {
 	secret := key.Seed()
-	return lock(secret[:], passphrase)
+	return lock(secret[:], passphrase, plainVersion)
 }
 
 // UnlockKey is the inverse of [LockKey]. It fails with [ErrPassphrase].

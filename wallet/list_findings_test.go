@@ -22,3 +22,13 @@ func TestAnotherPaymentLeavesAListItsMoney(t *testing.T) {
 		t.Errorf("the list stays half paid: %v", err)
 	}
 }
+
+// TestAProgramsEditedCopyOfAnUnfinishedListIsRefused makes the same calls for another list, which must be paid.
+func TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	l.after = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
+	l.after = nil
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("edited"))), wallet.ErrConflict)
+}

@@ -17,7 +17,7 @@ import (
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
 // A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists that have
-// over half of the shorter one's lines in common.
+// over half of the shorter one's lines, or of those lines' addresses, in common.
 
 // lists is the row of listsTable.
 type lists struct {
@@ -130,24 +130,28 @@ func (r *listRun) suspects(a account, keys []string) []string {
 	})
 }
 
-// resembles reports whether most of this list's lines are in another's payments, or most of theirs in this list. The store has no other lines of that list.
+// resembles reports whether this list and another's payments have most of their lines in common, or most of their addresses,
+// as when the amounts or the references have been corrected. The store has no other lines of that list.
 func (r *listRun) resembles(payments []saved) bool {
-	unmatched, theirs, shared := map[Payee]int{}, 0, 0
-	for _, s := range payments {
-		for _, payee := range payeesOf(s) {
-			unmatched[payee]++
-			theirs++
+	ours := slices.Concat(mapAll(r.batches, func(b *batch) []Payee { return b.payees })...)
+	theirs := slices.Concat(mapAll(payments, payeesOf)...)
+	lines, addresses := map[Payee]int{}, map[money.Owner]bool{}
+	for _, payee := range theirs {
+		lines[payee]++
+		addresses[payee.To] = true
+	}
+	var sharedLines, sharedAddresses int
+	for _, payee := range ours {
+		if lines[payee] > 0 {
+			lines[payee]--
+			sharedLines++
+		}
+		if addresses[payee.To] {
+			delete(addresses, payee.To)
+			sharedAddresses++
 		}
 	}
-	for _, b := range r.batches {
-		for _, payee := range b.payees {
-			if unmatched[payee] > 0 {
-				unmatched[payee]--
-				shared++
-			}
-		}
-	}
-	return 2*shared > min(theirs, len(r.results))
+	return 2*max(sharedLines, sharedAddresses) > min(len(theirs), len(ours))
 }
 
 var errUnfinishedList = errors.New("the unfinished list")

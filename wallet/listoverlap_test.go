@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -96,4 +97,18 @@ func TestAListsKeyIsNotSaidToHaveNoPayment(t *testing.T) {
 
 func TestAForgottenListIsNotSaidToHavePaidNoLine(t *testing.T) {
 	wantErrorIs(t, errorOf(fromPhrase(t, newLedger()).ListProgress("list")), wallet.ErrMaybePaid)
+}
+
+func TestAnUnfinishedListIsKnownThoughMostOfItsAmountsAreCorrected(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	first, corrected := linesOf(1, 2, 3, 4), linesOf(1, 5, 6, 7)
+	for i := range first {
+		first[i].To = money.GenerateKey().Owner()
+		corrected[i].To = first[i].To
+	}
+	l.after = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, first, wages)), wallet.ErrPending)
+	l.after = nil
+	wantError(t, errorOf(w.PayList(ctx, l, corrected, wallet.WithKey("again"))), "unfinished list")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -15,6 +16,9 @@ import (
 // A mark is a payment of a coin that never existed. The cluster rejects it, and remembers that, so a store can leave a fact
 // there that outlasts its machine. It follows from the recovery phrase, a name and an expiry, so only copies of the store
 // can make it or ask about it. Copies of other releases must find it too, so none of its bytes may change.
+//
+// Each mark is sent as two twins, which have different coordinators unless the cluster has only one. It has been left only once the
+// cluster has both, so either answers a question about it, and a look needs no one coordinator.
 type marks struct {
 	cluster Cluster
 	info    client.Info
@@ -52,8 +56,29 @@ func (m marks) revoking(tokenHash []byte, expiry int64) money.Payment {
 
 func isMarked(r api.Reason) bool { return r == api.Reason_REASON_INPUT_ABSENT }
 
+// A twin is one of a mark's two payments.
+type twin int
+
+const twins = 2
+
+// of steers a mark to the first site or the last, which share no coordinator.
+func (t twin) of(mark money.Payment) money.Payment {
+	mark.Steer(int(t) * (money.Sites - 1))
+	return mark
+}
+
+// ask turns to the other twin of each mark about which it has had no answer.
 func (m marks) ask(ctx context.Context, all ...money.Payment) ([]api.Reason, error) {
-	results, err := outcomes(ctx, m.cluster, mapAll(all, func(p money.Payment) money.Ref { return p.Ref() }), isUnanswered)
+	return m.askInTurn(ctx, []twin{0, 1}, all...)
+}
+
+func (m marks) askInTurn(ctx context.Context, some []twin, all ...money.Payment) ([]api.Reason, error) {
+	tries := 0
+	results, err := patiently(client.WithTwoSites(ctx), func(ctx context.Context, all ...money.Payment) ([]client.Result, error) {
+		t := some[tries%len(some)]
+		tries++
+		return m.cluster.Outcomes(ctx, mapAll(mapAll(all, t.of), func(p money.Payment) money.Ref { return p.Ref() })...)
+	}, all, isUnanswered)
 	if err != nil || slices.ContainsFunc(results, isUnanswered) {
 		return nil, passing(errors.Join(errUnchecked, err))
 	}
@@ -62,25 +87,66 @@ func (m marks) ask(ctx context.Context, all ...money.Payment) ([]api.Reason, err
 
 var errUnchecked = errors.New("the cluster has yet to say whether this wallet is an old copy: try again")
 
-// leave sends a mark, and succeeds once two sites say that the cluster has it.
-func (m marks) leave(ctx context.Context, p money.Payment) error {
-	p.Sign(m.key)
-	if _, err := m.cluster.Submit(ctx, p.Encode()); err != nil {
-		return err
+// forBothTwins runs do for each, side by side. Once one has succeeded it waits little for the other, whose coordinator may be away.
+func forBothTwins(ctx context.Context, do func(context.Context, twin) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var errs [twins]error
+	var both sync.WaitGroup
+	for t := range twin(twins) {
+		both.Go(func() {
+			if errs[t] = do(ctx, t); errs[t] == nil {
+				time.AfterFunc(quickPatience, cancel)
+			}
+		})
 	}
-	reasons, err := m.ask(ctx, p)
-	if err == nil && !isMarked(reasons[0]) {
-		return fmt.Errorf("the cluster has not kept the wallet's mark, and calls it %s", client.Result{Reason: reasons[0]})
-	}
-	return err
+	both.Wait()
+	return errors.Join(errs[:]...)
 }
 
-// ensure is [marks.leave] for a mark that the cluster probably has.
-func (m marks) ensure(ctx context.Context, p money.Payment) error {
-	if reasons, err := m.ask(ctx, p); err != nil || isMarked(reasons[0]) {
-		return err
+// leave sends a twin of some marks, in order, and succeeds once the cluster has them. If it is thorough, two sites must say so.
+func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...money.Payment) error {
+	for _, mark := range all {
+		p := t.of(mark)
+		p.Sign(m.key)
+		result, err := m.cluster.Submit(ctx, p.Encode())
+		if err == nil && thorough {
+			result, err = askOutcome(ctx, m.cluster, p.Ref(), errors.New("no two sites say that the cluster has the wallet's mark"))
+		}
+		if err != nil {
+			return err
+		} else if !isMarked(result.Reason) {
+			return fmt.Errorf("the cluster has not kept the wallet's mark, and calls it %s", result)
+		}
 	}
-	return m.leave(ctx, p)
+	return nil
+}
+
+// lackingBefore returns the marks before one, with its expiry, of which the cluster lacks a twin. They are left in order, so it has all before any that it has.
+func (m marks) lackingBefore(ctx context.Context, t twin, at markPlace) (lacking []money.Payment, _ error) {
+	for atOnce := uint64(1); at.Number > 0; atOnce *= 2 {
+		atOnce = min(atOnce, at.Number)
+		at.Number -= atOnce
+		asked := m.run(at, int(atOnce))
+		reasons, err := m.askInTurn(ctx, []twin{t}, asked...)
+		if lacking = append(asked[countMarked(reasons):], lacking...); err != nil || countMarked(reasons) > 0 {
+			return lacking, err
+		}
+	}
+	return lacking, nil
+}
+
+// run returns so many numbered marks, from one on.
+func (m marks) run(from markPlace, count int) []money.Payment {
+	return mapAll(places(count), func(i int) money.Payment { return m.numbered(markPlace{from.Expiry, from.Number + uint64(i)}) })
+}
+
+// countMarked returns how many marks of a run the cluster has, before the first that it lacks.
+func countMarked(reasons []api.Reason) (count int) {
+	for count < len(reasons) && isMarked(reasons[count]) {
+		count++
+	}
+	return count
 }
 
 // marksPerQuestion is what the default rate limit lets through in a second.
@@ -106,14 +172,10 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 			seen.expiries, seen.next = append(seen.expiries, asked[i].Expiry), asked[i]
 		}
 	}
-	for more := len(seen.expiries) > 0; more && err == nil; {
-		const atOnce = 16
+	for atOnce, more := 16, len(seen.expiries) > 0; more && err == nil; atOnce = min(2*atOnce, marksPerQuestion) {
 		var found []api.Reason
-		found, err = m.ask(ctx, mapAll(places(atOnce), func(i int) money.Payment {
-			return m.numbered(markPlace{seen.next.Expiry, seen.next.Number + uint64(i)})
-		})...)
-		count := slices.IndexFunc(append(found, api.Reason_REASON_UNDECIDED), func(r api.Reason) bool { return !isMarked(r) })
-		seen.next.Number, more = seen.next.Number+uint64(count), count == atOnce
+		found, err = m.ask(ctx, m.run(seen.next, atOnce)...)
+		seen.next.Number, more = seen.next.Number+uint64(countMarked(found)), countMarked(found) == atOnce
 	}
 	// The next stretch overlaps this one by more than a window, in which marks may yet arrive. Moving on costs a commit, which a short stretch is not worth.
 	const overlap = 8

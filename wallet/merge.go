@@ -117,6 +117,7 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 		case <-ctx.Done():
 			return
 		}
+		s.hear(c)
 		for _, name := range s.activity.takeTouched() {
 			if _, busy := working.LoadOrStore(name, true); busy {
 				s.activity.touch(name)

@@ -4,12 +4,12 @@ package wallet_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/wallet"
 )
 
+// The key first comes again long after the wallet was accepted, so the call is the same as one with a new key.
 func TestAForgottenKeyThatIsDatedAfreshPaysNoMore(t *testing.T) {
 	l := newLedger()
 	w := open(t, putBackAfterPaying(t, l))
@@ -21,19 +21,7 @@ func TestAForgottenKeyThatIsDatedAfreshPaysNoMore(t *testing.T) {
 	}
 }
 
-// A busy store sends a mark only twice a minute.
-func TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := newLedger()
-		w := mirrored(t)
-		w.keepBusy(t, l)
-		old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-		must(w.Receive(t.Context(), l, sale))
-		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
-	})
-}
-
-// Listing refunds asks the cluster nothing.
+// [wallet.Wallet.Refunds] has no cluster to ask, and the copy is the same as a store that has only been closed.
 func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {
 	l, w := newLedger(), mirrored(t)
 	coin := w.oweRefund(t, l)

@@ -243,7 +243,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 			return saved{}, err
 		}
 		knownUnpaid = knownUnpaid || w.store.hasLooked()
-		if err = a.history(c.Info()).checkKeyIsNew(key, o.keyMade); err == nil && d != nil {
+		if err = a.checkKeyIsNew(c.Info(), key, o.keyMade); err == nil && d != nil {
 			err = d.checkUnpaid(a, c) // neither vouches for the other: a request that is made again has a new date
 		}
 		if err := cmp.Or(err, badPayee); err != nil {
@@ -271,7 +271,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	if repeated || !knownUnpaid {
 		err = maybePaid(err)
 	}
-	return p, w.dateIfDoubted(c, err)
+	return p, w.noteDoubted(c, key, err)
 }
 
 func (k callerKey) isNew(a account) bool {

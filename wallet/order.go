@@ -30,6 +30,13 @@ type Order struct {
 	file     orderFile
 	payment  money.Payment // the first copy, unsigned
 	repeated bool
+	holder   *orderHolder // of a redeem that has just been prepared, until it has a file
+}
+
+// An orderHolder is the wallet that holds a redeem's coins for it.
+type orderHolder struct {
+	hold  func(o *Order, held bool) error
+	freed bool
 }
 
 // Repeated reports whether an earlier call prepared the order, under the same key.
@@ -114,8 +121,22 @@ func (o *Order) verifySignatures() error {
 
 // Save writes the order to a file, in place of any that is there. It leaves
 // either the old file or the new, whenever the power fails.
+//
+// If a redeem that was prepared with no key cannot be saved, its wallet frees its coins until it is. They would otherwise count as dear as a sound order's.
 func (o *Order) Save(path string) error {
-	return kv.WriteFile(path, []byte(o.text()))
+	h := o.holder
+	if h != nil && h.freed {
+		if err := h.hold(o, true); err != nil {
+			return err
+		}
+	}
+	err := kv.WriteFile(path, []byte(o.text()))
+	if h != nil && err == nil {
+		o.holder = nil
+	} else if h != nil {
+		h.freed, err = true, errors.Join(err, h.hold(o, false))
+	}
+	return err
 }
 
 func (o *Order) text() string { return string(must(json.MarshalIndent(o.file, "", "  "))) + "\n" }

@@ -252,7 +252,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		defer done()
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
-	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: checkNotSuccessor(payees, c.Info())}
+	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: w.store.checkNotSuccessor(payees, c.Info())}
 	err = w.update(func(a account) error {
 		if err := run.begin(a, c); err != nil || !o.dryRun {
 			return err
@@ -262,7 +262,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
 	} else if err != nil && (!run.knownNew || !w.store.hasLooked() || errors.Is(err, errStopped)) {
-		return results, w.dateIfDoubted(c, maybePaid(err))
+		return results, w.noteDoubted(c, key, maybePaid(err))
 	} else if err != nil {
 		return nil, err
 	}
@@ -399,7 +399,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), r.checkListIsNew(a))
+		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a))
 	}
 	return use, used, err
 }

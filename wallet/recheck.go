@@ -32,6 +32,9 @@ type Loss struct {
 	Amount    uint64 `json:"amount"`
 	Reference string `json:"reference,omitempty"`
 	Key       string `json:"key,omitempty"`
+	// Doubtful says that the coin is gone, but that its payment may stand: ask the payer. An earlier release
+	// took the receipt and kept too little to ask about it, and another copy of the wallet, or the owner's device, may have spent the coin.
+	Doubtful bool `json:"doubtful,omitempty"`
 }
 
 // Recheck is for after a restore of the cluster. It finds the payments, among those that expire from some time on, that the restore has lost.
@@ -39,7 +42,7 @@ type Loss struct {
 // that were found before. It first finishes any pending payment that holds such a coin. Call it with "", and then with each next cursor until that is "".
 func (s *Store) Recheck(ctx context.Context, c Cluster, since time.Time, cursor string) (losses []Loss, next string, _ error) {
 	owners, err := s.Balances(cursor)
-	if err != nil {
+	if err := errors.Join(err, s.LookForLaterCopy(ctx, c)); err != nil {
 		return nil, "", err
 	} else if len(owners) > recheckedOwners {
 		owners, next = owners[:recheckedOwners], owners[recheckedOwners-1].Name
@@ -106,7 +109,7 @@ type madePayment struct {
 
 // recheckAll is [Store.Recheck] for one owner.
 func (w *Wallet) recheckAll(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) ([]Loss, error) {
-	if err := w.checkNetwork(c); err != nil {
+	if err := w.store.hear(c); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.finishHolders(ctx, c, since, spans), w.unbookLost(ctx, c, since)); err != nil {
@@ -210,8 +213,13 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 		}
 		inputs, losses = append(inputs, m.payment.Inputs...), append(losses, loss)
 	}
+	spentElsewhere, err := read(w, func(a account) bool { return a.mayLackAnything() || a.hasDevice() })
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, h := range absent {
-		gone[h.Coin], losses = true, append(losses, Loss{w.name, h.Payment, true, h.Value, h.entry.Reference, h.entry.Key})
+		doubtful := spentElsewhere && h.entry.Digest == money.Digest{}
+		gone[h.Coin], losses = true, append(losses, Loss{w.name, h.Payment, true, h.Value, h.entry.Reference, h.entry.Key, doubtful})
 	}
 	unspent, _, err := lookUp(ctx, c, inputs...)
 	if err != nil {

@@ -147,3 +147,15 @@ func TestClaimsRedoEveryOwnersPaymentsAlsoThroughTheService(t *testing.T) {
 	}
 	wantSpendable(t, bank, 1000)
 }
+
+func TestRecheckOnlyDoubtsASaleOfAnEarlierReleaseThatALaterCopyMayHaveSpent(t *testing.T) {
+	l, ctx, shop := newLedger(), t.Context(), mirrored(t)
+	sale := receiptOf(must(funded(t, l, 300).Pay(ctx, l, shop.Address(), 300)))
+	must(shop.Take(ctx, l, sale))
+	check(shop.ForgetDigest(sale))
+	old := shop.snapshot(t)
+	must(shop.Pay(ctx, l, stranger, 300, wages))
+	if losses := recheck(t, old(), backupOf(l)); len(losses) != 1 || !losses[0].Doubtful {
+		t.Errorf("the losses are %+v", losses)
+	}
+}

@@ -4,7 +4,7 @@ package wallet_test
 
 import "testing"
 
-// Once the hosts have caught up, nothing tells a payee that the cluster's time was ever ahead.
+// Once the hosts have caught up, nothing tells a payee that the cluster's time was ever ahead, unless it made some call meanwhile.
 func TestAPaymentOfARequestIsNotLateOnceTheHostsHaveCaughtUp(t *testing.T) {
 	wantErrorIs(t, receiveWhenTheLeadIs(t, 0), nil)
 }

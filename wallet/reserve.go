@@ -51,7 +51,7 @@ func (w *Wallet) planReservation(a account, info client.Info, payees []Payee, am
 	}
 	condition, err := money.ClausesCondition(money.NewSecret(),
 		money.Clause{Owner: payees[0].To, MaxExpiry: deadline}, money.Clause{Owner: w.Address(), MinExpiry: deadline + windowSeconds(info)})
-	if err := cmp.Or(err, checkNotSuccessor(payees, info)); err != nil {
+	if err := cmp.Or(err, w.store.checkNotSuccessor(payees, info)); err != nil {
 		return saved{}, err
 	}
 	s, err := w.planTransfer(a, info, []Payee{{condition.Owner(), amount, payees[0].Reference}}, amount, deadline)

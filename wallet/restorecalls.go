@@ -49,7 +49,7 @@ func (h handler) recheck(ctx context.Context, in *walletapi.RecheckRequest) (*wa
 	}
 	losses, next, err := h.store.Recheck(ctx, h.cluster, in.Since.AsTime(), in.Cursor)
 	return &walletapi.RecheckResponse{Next: next, Losses: mapAll(losses, func(l Loss) *walletapi.Loss {
-		return &walletapi.Loss{Owner: l.Owner, Payment: l.Payment.String(), Received: l.Received, Amount: l.Amount, Reference: l.Reference, Key: l.Key}
+		return &walletapi.Loss{Owner: l.Owner, Payment: l.Payment.String(), Received: l.Received, Amount: l.Amount, Reference: l.Reference, Key: l.Key, Doubtful: l.Doubtful}
 	})}, err
 }
 
@@ -57,7 +57,7 @@ func (h handler) recheck(ctx context.Context, in *walletapi.RecheckRequest) (*wa
 func (r *Remote) Recheck(ctx context.Context, _ Cluster, since time.Time, cursor string) (losses []Loss, next string, _ error) {
 	out, _, err := ask[walletapi.RecheckResponse](ctx, r, "Recheck", &walletapi.RecheckRequest{Since: timestamppb.New(since), Cursor: cursor})
 	for _, l := range out.GetLosses() {
-		loss := Loss{Owner: l.Owner, Received: l.Received, Amount: l.Amount, Reference: l.Reference, Key: l.Key}
+		loss := Loss{Owner: l.Owner, Received: l.Received, Amount: l.Amount, Reference: l.Reference, Key: l.Key, Doubtful: l.Doubtful}
 		err = errors.Join(err, loss.Payment.UnmarshalText([]byte(l.Payment)))
 		losses = append(losses, loss)
 	}

@@ -101,9 +101,10 @@ func checkExpected(o *Order, info client.Info) error {
 }
 
 // checkNotSuccessor is the part of [checkPayable] that only the cluster can tell. It refuses every issuer since the first, and the one that is expected.
-func checkNotSuccessor(payees []Payee, info client.Info) error {
+func (s *Store) checkNotSuccessor(payees []Payee, info client.Info) error {
+	lineage := s.heard.Load().with(info).Lineage
 	for _, p := range payees {
-		if p.To == info.Successor || info.Lineage.Names(p.To) {
+		if p.To == info.Successor || lineage.Names(p.To) {
 			return invalid(fmt.Errorf("%s: %w", p.To, checkPayable(p.To, p.To)))
 		}
 	}

@@ -3160,8 +3160,10 @@ func (x *ListOrdersResponse) GetOrders() []*OrderRecord {
 type MaintainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	// One of resume, merge, check, accept, check-all and accept-all.
-	Job           string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	// One of resume, merge, check, accept, check-all, accept-all, free and hold.
+	Job string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	// The file of the redeem whose coins are to be freed, or held again.
+	Order         string `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3206,6 +3208,13 @@ func (x *MaintainRequest) GetOwner() string {
 func (x *MaintainRequest) GetJob() string {
 	if x != nil {
 		return x.Job
+	}
+	return ""
+}
+
+func (x *MaintainRequest) GetOrder() string {
+	if x != nil {
+		return x.Order
 	}
 	return ""
 }
@@ -3595,10 +3604,12 @@ type Loss struct {
 	Owner   string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Payment string                 `protobuf:"bytes,2,opt,name=payment,proto3" json:"payment,omitempty"`
 	// The owner was the payee, and has lost the amount. Otherwise it was the payer, and has its coins back.
-	Received      bool   `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
-	Amount        uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
-	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Received  bool   `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	Amount    uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Key       string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// The coin is gone, but may instead have been spent elsewhere. Ask the payer whether its payment was lost.
+	Doubtful      bool `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3673,6 +3684,13 @@ func (x *Loss) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Loss) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
 }
 
 type CallersRequest struct {
@@ -4827,10 +4845,11 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\"L\n" +
 	"\x12ListOrdersResponse\x126\n" +
-	"\x06orders\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.OrderRecordR\x06orders\"9\n" +
+	"\x06orders\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.OrderRecordR\x06orders\"O\n" +
 	"\x0fMaintainRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\"*\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\tR\x05order\"*\n" +
 	"\x10MaintainResponse\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\"Z\n" +
 	"\x06Caller\x12\x12\n" +
@@ -4854,14 +4873,15 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"V\n" +
 	"\x0fRecheckResponse\x12/\n" +
 	"\x06losses\x18\x01 \x03(\v2\x17.kestrel.wallet.v1.LossR\x06losses\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9a\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xb6\x01\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x18\n" +
 	"\apayment\x18\x02 \x01(\tR\apayment\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\bR\breceived\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x1c\n" +
 	"\treference\x18\x05 \x01(\tR\treference\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\tR\x03key\"i\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1a\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"i\n" +
 	"\x0eCallersRequest\x12/\n" +
 	"\x05grant\x18\x01 \x01(\v2\x19.kestrel.wallet.v1.CallerR\x05grant\x12\x1b\n" +
 	"\x06revoke\x18\x02 \x01(\tH\x00R\x06revoke\x88\x01\x01B\t\n" +

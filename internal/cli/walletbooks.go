@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -149,8 +150,16 @@ func receiptsCommand() *cobra.Command {
 
 func refundsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "refunds", Short: "List the coins that did not pay their requests, and which are still owed back"}
+	provider := addCaller(cmd, protocol.Provider, sideTimeout)
 	return withBook(cmd, func(w wallet.Handle) (book, error) {
 		refunds, err := w.Refunds()
+		isOwed := func(r wallet.Refund) bool { return refundState(r) == "owed" }
+		if own, ours := w.(*wallet.Wallet); ours && slices.ContainsFunc(refunds, isOwed) {
+			if unasked := provider.callFor(cmd.Context(), w, own.Store().LookForLaterCopy); unasked != nil {
+				cmd.PrintErrf("The cluster has not said whether this file is an old copy, so pay these only with kestrel wallet refund: %v\n", unasked)
+			}
+			refunds, err = w.Refunds()
+		}
 		b := book{columns: []string{"time", "amount", "reference", "state", "coin", "refunded_by", "mismatch"}}
 		for _, r := range refunds {
 			by := ""

@@ -180,11 +180,21 @@ Each change is an adjustment in the owner's statement. Run again, it lists the s
 				var losses []wallet.Loss
 				losses, cursor, err = s.Recheck(ctx, c, from, cursor)
 				for _, l := range losses {
-					b.rows = append(b.rows, []any{keptAsText(l.Owner), map[bool]string{true: "received", false: "paid"}[l.Received], money.JSONAmountOf(l.Amount), keptAsText(l.Reference), keptAsText(l.Key), l.Payment.String()})
+					b.rows = append(b.rows, []any{keptAsText(l.Owner), whatIsLost(l), money.JSONAmountOf(l.Amount), keptAsText(l.Reference), keptAsText(l.Key), l.Payment.String()})
 				}
 			}
 			return err
 		})
 		return printBook(out, b, err)
 	})
+}
+
+func whatIsLost(l wallet.Loss) string {
+	switch {
+	case l.Doubtful:
+		return "doubtful"
+	case l.Received:
+		return "received"
+	}
+	return "paid"
 }

@@ -88,11 +88,9 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")
 	var list paylist.List
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
-		if list, err = readList(args[0]); err != nil || *dryRun {
-			return err
-		}
 		*outPath = cmp.Or(*outPath, args[0]+".paid.csv")
-		return checkOutcomesFile(*outPath)
+		list, err = readList(args[0])
+		return err
 	}
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, key := paying.begin(), *paying.key
@@ -104,13 +102,16 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 		}
 		if *dryRun {
 			options = append(options, wallet.DryRun())
+		} else if unwritable := checkOutcomesFile(*outPath); unwritable != nil {
+			results, err := p.wallet.PayList(ctx, p.cluster, list.Payees, append(options, wallet.DryRun())...)
+			return errors.Join(withEarlierRuns(unwritable, results), err)
 		}
 		if *giveUp {
 			options = append(options, wallet.GiveUp())
 		}
 		stop := showListProgress(ctx, cmd, p.wallet, key, len(list.Payees))
 		results, err := p.wallet.PayList(ctx, p.cluster, list.Payees, options...)
-		if stop(); results == nil || err != nil && !errors.Is(err, wallet.ErrPending) && !slices.ContainsFunc(results, func(r wallet.PayeeResult) bool { return r.Reason != 0 }) {
+		if stop(); results == nil || err != nil && !errors.Is(err, wallet.ErrPending) && !slices.ContainsFunc(results, hasPayment) {
 			return err
 		}
 		if errors.Is(err, wallet.ErrUnsigned) {
@@ -118,7 +119,7 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 		}
 		unseen := reportList(p.out, list, results, *outPath, *dryRun, errors.Is(err, wallet.ErrMaybePaid))
 		if err == nil && unseen != nil && !*dryRun {
-			return exitError{fmt.Errorf("every line is paid, but run it again for the receipts: %w", unseen), exitPaidUnseen}
+			return errListUnseen(unseen)
 		}
 		return errors.Join(err, unseen)
 	})
@@ -126,6 +127,23 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 	timeout.DefValue = listTimeout.String()
 	timeout.Value.Set(timeout.DefValue)
 	return paying.withExitCodes(always)
+}
+
+func hasPayment(r wallet.PayeeResult) bool { return r.Reason != 0 }
+
+func errListUnseen(cause error) error {
+	return exitError{fmt.Errorf("every line is paid, but run it again for the receipts: %w", cause), exitPaidUnseen}
+}
+
+// withEarlierRuns keeps a run's refusal from saying that no line is paid.
+func withEarlierRuns(refusal error, results []wallet.PayeeResult) error {
+	switch {
+	case !slices.ContainsFunc(results, hasPayment):
+		return refusal
+	case slices.ContainsFunc(results, func(r wallet.PayeeResult) bool { return !client.Result{Reason: r.Reason}.Confirmed() }):
+		return fmt.Errorf("%w\nNothing was paid now, but some of %w", refusal, wallet.ErrMaybePaid)
+	}
+	return errListUnseen(refusal)
 }
 
 // aliasOfFile names a list by its file. Stores keep these names, so their form must not change.

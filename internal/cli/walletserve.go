@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/service"
 	"kestrel.example/kestrel/wallet"
@@ -87,9 +89,15 @@ func grantCommand() *cobra.Command {
 
 func revokeCallerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke CALLER", Short: "Refuse a caller's token from now on", Args: takes(1)}
+	provider := addCaller(cmd, protocol.Provider, sideTimeout)
 	return withStore(cmd, func(s walletFile, out *printer, args []string) error {
 		if err := s.Revoke(args[0]); err != nil {
 			return err
+		}
+		if own, ours := s.(ownStore); ours {
+			if untold := provider.call(cmd.Context(), func(ctx context.Context, c *client.Client) error { return own.SendOwedMarks(ctx, c) }); untold != nil {
+				cmd.PrintErrf("An old copy of the file cannot learn of this until a service has run, since the cluster has not been told: %v\n", untold)
+			}
 		}
 		return out.print(map[string]any{"revoked": args[0]}, "Revoked %s.", args[0])
 	})

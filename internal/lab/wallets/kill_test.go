@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -30,6 +31,10 @@ const (
 	victimVariable = "KESTREL_WALLET_VICTIM"
 	killsPerStore  = 25
 	longestLife    = 200 * time.Millisecond
+	// answersInALife is somewhat fewer than a quiet machine's cluster gives the process in its longest life.
+	answersInALife = 40
+	// stuckAfter is when a process that has not had its answers counts as hung.
+	stuckAfter = time.Minute
 )
 
 var owners = []string{"ann", "bob", "shop"}
@@ -72,6 +77,8 @@ func (v victim) run(ctx context.Context) error {
 }
 
 // liveAndDie runs the process until a random instant: usually while it works, and sometimes while it starts.
+// A life ends once it has had its share both of the time and of the cluster's answers. So a busy machine gets as much done
+// in it as a quiet one, but a wallet that needs more answers for each payment does not.
 func (v victim) liveAndDie() error {
 	cmd := exec.Command(os.Args[0], v.path, v.Config.Path(), v.Config.CredentialPath(protocol.Provider, cluster.DefaultName))
 	var complaints strings.Builder
@@ -79,15 +86,29 @@ func (v victim) liveAndDie() error {
 	must(cmd.StdinPipe()) // the process ends when this closes, should the test die first
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
 	check(cmd.Start())
-	life := rand.N(longestLife / 10)
+	life, answers, answered := rand.N(longestLife/10), 0, make(chan struct{})
 	if rand.N(10) > 0 && lines.Scan() { // it is ready
 		life = rand.N(longestLife)
+		answers = int(answersInALife * life / longestLife)
 	}
-	time.AfterFunc(life, func() { cmd.Process.Kill() })
+	if answers == 0 {
+		close(answered)
+	}
+	time.AfterFunc(life, func() {
+		select {
+		case <-answered:
+		case <-time.After(stuckAfter):
+		}
+		cmd.Process.Kill()
+	})
 	var err error
 	for lines.Scan() {
 		switch line := lines.Text(); {
 		case line == "ready":
+		case line == "answered":
+			if answers--; answers == 0 { // the kill must not always come just after an answer
+				time.AfterFunc(rand.N(longestLife/10), func() { close(answered) })
+			}
 		case line == "found a payment pending":
 			v.seen.leftPending.Add(1)
 		case v.said[line]:
@@ -99,6 +120,10 @@ func (v victim) liveAndDie() error {
 	if cmd.Wait(); cmd.ProcessState.Exited() {
 		return fmt.Errorf("the process ended by itself:\n%s", &complaints)
 	}
+	if answers > 0 {
+		return fmt.Errorf("the process still lacked %d answers after %v", answers, stuckAfter)
+	}
+	fmt.Println("CAL", life.Milliseconds(), int(answersInALife*life/longestLife)-answers)
 	v.seen.kills.Add(1)
 	return err
 }
@@ -148,7 +173,7 @@ func (v victim) judge(ctx context.Context, funded uint64) error {
 func beVictim(path, clusterPath, credentialPath string) {
 	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
 	ctx, s := context.Background(), must(wallet.Open(path, wallet.Options{}))
-	c := must(client.Dial(ctx, must(client.LoadConfig(clusterPath, credentialPath))))
+	c := announcing{must(client.Dial(ctx, must(client.LoadConfig(clusterPath, credentialPath))))}
 	m := newMarket(s, c, func(line string) { fmt.Println(line) })
 	m.say("ready")
 	for _, w := range m.wallets {
@@ -169,14 +194,32 @@ func beVictim(path, clusterPath, credentialPath string) {
 	select {}
 }
 
+// announcing says when the cluster has answered.
+type announcing struct{ *client.Client }
+
+func (c announcing) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	defer fmt.Println("answered")
+	return c.Client.Submit(ctx, raw)
+}
+
+func (c announcing) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	defer fmt.Println("answered")
+	return c.Client.Outcomes(ctx, refs...)
+}
+
+func (c announcing) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	defer fmt.Println("answered")
+	return c.Client.Coins(ctx, coins...)
+}
+
 // A market is the owners of one store. It says each thing that must happen only once.
 type market struct {
 	wallets map[string]*wallet.Wallet
-	c       *client.Client
+	c       wallet.Cluster
 	say     func(line string)
 }
 
-func newMarket(s *wallet.Store, c *client.Client, say func(string)) market {
+func newMarket(s *wallet.Store, c wallet.Cluster, say func(string)) market {
 	m := market{map[string]*wallet.Wallet{}, c, say}
 	for _, name := range owners {
 		m.wallets[name] = must(s.Wallet(name))

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
@@ -83,15 +85,20 @@ func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, os.ErrDeadlineExceeded
 }
 
-func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
+// startAfresh serves a store that has a mirror, and has not looked for marks.
+func startAfresh(t *testing.T, c wallet.Cluster) bank {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	w, listener := must(wallet.OpenOrCreate(filepath.Join(must(os.MkdirTemp("", "m")), "w"), money.Network{}, payee)), must(Listen("127.0.0.1:0", false))
 	var running sync.WaitGroup
 	running.Go(func() {
-		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: gone{}, Log: slog.New(slog.DiscardHandler)})
+		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: c, Log: slog.New(slog.DiscardHandler)})
 	})
 	t.Cleanup(func() { running.Wait(); w.Close(); os.RemoveAll(filepath.Dir(w.Store().Mirror())) })
-	b := bank{w, listener.Addr().String(), grant(w, "core", wallet.RolePay, 100)}
+	return bank{w, listener.Addr().String(), grant(w, "core", wallet.RolePay, 100)}
+}
+
+func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
+	b := startAfresh(t, gone{})
 	for _, call := range []struct {
 		name, body string
 		want       int
@@ -102,5 +109,28 @@ func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
 		if status, said := b.post(call.name, "application/json", strings.NewReader(call.body)); status != call.want {
 			t.Errorf("%s got %d: %s", call.name, status, said)
 		}
+	}
+}
+
+// stinting is a cluster, a month on, that answers only the first stretch of a look.
+type stinting struct {
+	rejecting
+	asked atomic.Bool
+}
+
+func (s *stinting) Info() client.Info {
+	return client.Info{AdmissionWindow: 5 * time.Minute, ClockOffset: 30 * 24 * time.Hour}
+}
+
+func (s *stinting) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if s.asked.Swap(true) {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return s.rejecting.Outcomes(ctx, refs...)
+}
+
+func TestNoTokenReadsWhileTheClusterIsStillTellingOfRevocations(t *testing.T) {
+	if status, said := startAfresh(t, new(stinting)).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
+		t.Errorf("it got %d: %s", status, said)
 	}
 }

@@ -200,7 +200,7 @@ func (s *server) checkCaller(ctx context.Context) error {
 	return nil
 }
 
-// learnOfRevocations is for a store that may be an old copy. A call that only reads is needed most when the cluster is away, so it does not insist.
+// learnOfRevocations is for a store that may be an old copy. A call that only reads is needed most when the cluster is away, so it then does not insist.
 func (s *server) learnOfRevocations(ctx context.Context, onlyReads bool) error {
 	if !onlyReads {
 		return s.Store.LookForLaterCopy(ctx, s.Cluster)
@@ -208,7 +208,9 @@ func (s *server) learnOfRevocations(ctx context.Context, onlyReads bool) error {
 	const patience = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	s.Store.LookForLaterCopy(ctx, s.Cluster)
+	if err := s.Store.LookForLaterCopy(ctx, s.Cluster); s.Store.IsLookGoingOn() {
+		return err
+	}
 	return nil
 }
 

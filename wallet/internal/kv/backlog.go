@@ -79,7 +79,7 @@ func (p logPlace) after(sealed []byte) logPlace {
 func (db *DB) readLog(tx *bolt.Tx, s state, take func(record []byte)) {
 	at := s.LogStart
 	for at.Number < s.LogEnd.Number {
-		sealed := bytes.Clone(tx.Bucket(recentBucket).Get(at.nextKey()))
+		sealed := bytes.Clone(bucketIn(tx, recentBucket).get(at.nextKey()))
 		record, _, ok := db.keys.unsealRow(at.nextKey(), sealed)
 		require(ok, "one of its latest changes cannot be read")
 		take(record)
@@ -117,13 +117,12 @@ func (db *DB) absorb(inner *bolt.Tx, records [][]byte, most int) error {
 	if err := db.sweep(inner, most); err != nil {
 		return err
 	}
-	log := inner.Bucket(recentBucket)
-	log.FillPercent = 1
+	log := bucketIn(inner, recentBucket).fillTo(1)
 	hasRecords := frozen.version == s.Version+1
 	if !hasRecords || !frozen.isSwept() {
 		for _, record := range records {
 			sealed := db.keys.sealRow(s.LogEnd.nextKey(), record, s.Version+1)
-			must(0, log.Put(s.LogEnd.nextKey(), sealed))
+			log.set(s.LogEnd.nextKey(), sealed)
 			s.LogEnd = s.LogEnd.after(sealed)
 		}
 	}
@@ -132,7 +131,7 @@ func (db *DB) absorb(inner *bolt.Tx, records [][]byte, most int) error {
 	}
 	if frozen.isSwept() {
 		for at := s.LogStart; at.Number < frozen.logEnd.Number; at.Number++ {
-			must(0, log.Delete(at.nextKey()))
+			log.set(at.nextKey(), nil)
 		}
 		s.LogStart = frozen.logEnd
 	}
@@ -155,19 +154,12 @@ type edit struct {
 	value, sealed []byte
 }
 
-func (e edit) applyTo(bucket *bolt.Bucket) {
-	if e.sealed == nil {
-		must(0, bucket.Delete([]byte(e.key)))
-	} else {
-		must(0, bucket.Put([]byte(e.key), e.sealed))
-	}
-}
-
 // A rewrite is the edits of one section, and then the sections that replace it.
 type rewrite struct {
 	span
-	edits  []edit
-	result []branch
+	edits      []edit
+	result     []branch
+	reshelving // in a store that hides its keys
 }
 
 // sweep puts the frozen layer's next rows in their places, and leaves the new root in db.nextRoot.
@@ -182,16 +174,29 @@ func (db *DB) sweep(inner *bolt.Tx, most int) error {
 	if err := db.hashSections(t, rewrites, frozen.version); err != nil {
 		return err
 	}
-	t.data.FillPercent = dataFill
-	for _, e := range edits {
-		if e.applyTo(t.data); e.key[0] == Precious {
-			spares := must(inner.CreateBucketIfNotExists(spareBucket))
-			spares.FillPercent = dataFill
-			e.applyTo(spares) // which only [Salvage] reads, so that no one lost page loses the row
-		}
-	}
+	t.file(db.state.Tree, rewrites, bucketIn(inner, spareBucket))
 	db.nextRoot = t.saveRoot(db.state.Tree, t.rebuild(db.state.Tree, root, edits, &rewrites))
 	return nil
+}
+
+// file changes bbolt's rows as some rewrites say.
+func (t tree) file(saved *savedTree, rewrites []rewrite, spares bucket) {
+	data := t.data.fillTo(dataFill)
+	set := func(key, filed, sealed []byte) {
+		if data.set(filed, sealed); key[0] == Precious {
+			spares.fillTo(dataFill).set(filed, sealed) // which only [Salvage] reads, so that no one lost page loses the row
+		}
+	}
+	for _, r := range rewrites {
+		if t.names != nil {
+			t.reshelve(saved, r, set)
+			continue
+		}
+		for _, e := range r.edits {
+			key := []byte(e.key)
+			set(key, key, e.sealed)
+		}
+	}
 }
 
 // share calls visit for each of a node's children, with the edits that fall in it.
@@ -250,6 +255,9 @@ func (db *DB) hashSections(t tree, rewrites []rewrite, version uint64) error {
 			t.read(some[i].span, &old)
 			merged = db.merge(merged[:0], old.rows, some[i].edits, version)
 			some[i].result = cutSections(some[i].low, merged)
+			if t.names != nil {
+				some[i].reshelving = planReshelving(old.rows, merged)
+			}
 		}
 	}
 	if len(rewrites) < sharedSections {

@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -187,6 +189,10 @@ func WriteFile(path string, content []byte) error { return writeFileFor("", path
 
 // writeFileFor is [WriteFile] for a file that belongs with a store: see [giveOwnerOf].
 func writeFileFor(store, path string, content []byte) error {
+	return copyFileFor(store, path, bytes.NewReader(content))
+}
+
+func copyFileFor(store, path string, content io.Reader) error {
 	dir, name := filepath.Split(path) // filepath.Dir would go up from a symbolic link by the text alone
 	dir += "."
 	temp, err := os.CreateTemp(dir, name+".*.tmp")
@@ -195,7 +201,7 @@ func writeFileFor(store, path string, content []byte) error {
 	}
 	defer os.Remove(temp.Name())
 	giveOwnerOf(store, temp)
-	_, err = temp.Write(content)
+	_, err = io.Copy(temp, content)
 	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err
 	}

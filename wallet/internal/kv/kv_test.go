@@ -18,7 +18,7 @@ func TestWritesAndScansAgreeWithAMap(t *testing.T) {
 	key := func(i int) []byte { return fmt.Appendf(nil, "k%03d", i) }
 	value, errRefused := make([]byte, 200), errors.New("refused")
 	c := must(chacha20poly1305.NewX(make([]byte, chacha20poly1305.KeySize)))
-	db, err := Create(filepath.Join(t.TempDir(), "db"), []byte("header"), Keys{c, c, c, nil}, func(*Tx) {})
+	db, err := Create(filepath.Join(t.TempDir(), "db"), []byte("header"), Keys{Rows: c, State: c, Mirror: c}, func(*Tx) {})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,28 +22,30 @@ func errMendedFrom(source string) error {
 	return fmt.Errorf("has been restored from %s: %w", source, ErrMended)
 }
 
-// maxMendedBytes bounds the memory of a mend, which holds the damaged file. The owner of a larger one is told the remedy.
-const maxMendedBytes = 2 << 30
-
-func readToMend(path string) ([]byte, error) {
-	if newFile(path, "").exceeds(maxMendedBytes) {
-		return nil, errors.New("it is too large to mend")
-	}
-	return os.ReadFile(path)
-}
-
 // asideName is where a damaged file is kept.
 func asideName(path string) string { return path + ".damaged-" + rand.Text()[:8] }
+
+// keepAs gives a file a second name, or else copies it.
+func keepAs(aside, path string) error {
+	if os.Link(path, aside) == nil {
+		return durable.SyncDir(filepath.Dir(aside))
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return copyFileFor(path, aside, file)
+}
 
 // MendStore makes a store that [Open] found damaged again from its mirror, and returns [ErrMended].
 // The store's header and one of its states must still be readable. After any other error the store is as it was.
 func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	path = newFile(path, "").realPath()
-	content, err := readToMend(path)
+	header, keys, last, err := lastState(path, unlock)
 	if err != nil {
 		return err
 	}
-	header, keys, last := lastState(content, unlock)
 	if last.Mirror == "" {
 		return errors.New("it names no mirror")
 	}
@@ -70,7 +72,7 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	})
 	aside := asideName(path)
 	if err == nil {
-		err = errors.Join(writeFileFor(path, aside, content), db.store.Close())
+		err = errors.Join(keepAs(aside, path), db.store.Close())
 	}
 	if err == nil {
 		err = errors.Join(os.Rename(next, path), durable.SyncDir(filepath.Dir(path)))
@@ -82,14 +84,14 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 }
 
 // lastState returns the newest state that is left in a damaged store, with the header to which it is bound.
-func lastState(content []byte, unlock func([]byte) (Keys, error)) (header []byte, keys Keys, last state) {
+func lastState(path string, unlock func([]byte) (Keys, error)) (header []byte, keys Keys, last state, _ error) {
 	headers := make(map[string]bool)
 	var states [][]byte
-	scavenge(content, func(key, value []byte) {
+	err := scavenge(path, func(key, value []byte) {
 		if bytes.Equal(key, headerKey) {
 			headers[string(value)] = true
 		} else if bytes.Equal(key, stateKey) {
-			states = append(states, value)
+			states = append(states, bytes.Clone(value))
 		}
 	})
 	for h := range headers {
@@ -104,7 +106,7 @@ func lastState(content []byte, unlock func([]byte) (Keys, error)) (header []byte
 			}
 		}
 	}
-	return header, keys, last
+	return header, keys, last, err
 }
 
 // mendMirror starts a damaged mirror again from the store, and returns [ErrMended]. It returns the damage
@@ -114,7 +116,7 @@ func (db *DB) mendMirror(damage error) error {
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || db.state.Retiring != nil {
 		return damage
 	}
-	if content, err := readToMend(path); err != nil || !db.endsWithStore(content) {
+	if !db.endsWithStore(path) {
 		return damage
 	}
 	if db.mirror != nil {
@@ -131,10 +133,10 @@ func (db *DB) mendMirror(damage error) error {
 }
 
 // endsWithStore reports whether a damaged mirror has a head at the store's position, and no trace of anything later.
-func (db *DB) endsWithStore(content []byte) bool {
+func (db *DB) endsWithStore(path string) bool {
 	at := db.state.Position
 	var ends, goesOn bool
-	scavenge(content, func(key, sealed []byte) {
+	err := scavenge(path, func(key, sealed []byte) {
 		plain, err := Unseal(db.keys.Mirror, sealed, key)
 		var h head
 		switch {
@@ -146,5 +148,5 @@ func (db *DB) endsWithStore(content []byte) bool {
 			goesOn = goesOn || h.Last.Number > at.Number || h.ReplacedBy != ""
 		}
 	})
-	return ends && !goesOn
+	return ends && !goesOn && err == nil
 }

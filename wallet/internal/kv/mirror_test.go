@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"crypto/cipher"
 	"errors"
 	"os"
 	"path/filepath"
@@ -20,9 +21,12 @@ const (
 	markingOld
 )
 
+// testNames is set by the tests of stores that hide their keys.
+var testNames cipher.Block
+
 func testKeys() Keys {
 	c := must(chacha20poly1305.NewX(make([]byte, chacha20poly1305.KeySize)))
-	return Keys{c, c, c, nil}
+	return Keys{Rows: c, State: c, Mirror: c, Names: testNames}
 }
 
 // newStore makes a store with one row, and with a mirror unless that is "".
@@ -174,4 +178,28 @@ func TestAMarkThatNamesNoLineageIsAnothers(t *testing.T) {
 	wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
 	editHead(first, func(h *head) { h.ReplacedBy = second + ".another" })
 	wantError(t, use(store, ""), "another copy of the wallet has since used")
+}
+
+func TestAStoreGoesOnAfterAKillAsItStartsAMirror(t *testing.T) {
+	for name, leave := range map[string]func(store, mirror string){
+		"empty":     func(_, mirror string) { must(0, os.WriteFile(mirror, nil, 0o600)) },
+		"no commit": func(_, mirror string) { must(0, must(createFile(mirror, "")).Close()) },
+		"filled": func(store, mirror string) {
+			defer func() { Commit = (*bolt.Tx).Commit }()
+			Commit = func(tx *bolt.Tx) error { return errors.Join(tx.Commit(), os.Link(mirror, mirror+".left"), errCrash) }
+			wantError(t, use(store, mirror), "crash")
+			must(0, os.Rename(mirror+".left", mirror))
+		},
+	} {
+		for _, first := range []string{"", filepath.Join(t.TempDir(), "first")} {
+			store, second := newStore(t, first), filepath.Join(t.TempDir(), "second")
+			leave(store, second)
+			if name == "filled" {
+				wantError(t, use(newStore(t, ""), second), "cut short") // it is not this store's
+			}
+			if err := errors.Join(use(store, second), restoreFrom(t, second)); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"os"
 )
 
@@ -124,13 +125,12 @@ func (w walk) read(number uint64) []byte {
 
 // tree checks a page and all below it, whose keys must begin at low and stay below high. A nil bound is no bound.
 func (w walk) tree(page, low, high []byte) {
-	kind, count := native.Uint16(page[8:]), int(native.Uint16(page[10:]))
-	require(kind == leafPage || kind == branchPage && count > 0, "a page is of the wrong kind")
+	count, isLeaf := elementsOf(page)
 	keys := make([][]byte, count+1)
 	keys[count] = high
 	for i := count - 1; i >= 0; i-- {
-		element := page[pageHeaderBytes+i*elementBytes:]
-		if kind == branchPage {
+		element := elementAt(page, i)
+		if !isLeaf {
 			keys[i] = element[native.Uint32(element):][:native.Uint32(element[4:])]
 			w.tree(w.read(native.Uint64(element[8:])), keys[i], keys[i+1])
 		} else {
@@ -154,10 +154,22 @@ func (w walk) bucket(value []byte) {
 		w.tree(w.read(root), nil, nil)
 		return
 	}
-	inline := value[bucketHeaderBytes:]
-	require(native.Uint16(inline[8:]) == leafPage, "a page is of the wrong kind")
-	w.tree(inline, nil, nil)
+	w.tree(inlineLeaf(value), nil, nil)
 }
+
+func inlineLeaf(bucket []byte) []byte {
+	inline := bucket[bucketHeaderBytes:]
+	require(native.Uint16(inline[8:]) == leafPage, "a page is of the wrong kind")
+	return inline
+}
+
+func elementsOf(page []byte) (count int, isLeaf bool) {
+	kind, count := native.Uint16(page[8:]), int(native.Uint16(page[10:]))
+	require(kind == leafPage || kind == branchPage && count > 0, "a page is of the wrong kind")
+	return count, kind == leafPage
+}
+
+func elementAt(page []byte, i int) []byte { return page[pageHeaderBytes+i*elementBytes:] }
 
 // leafElement decodes the element at the start of some bytes, if its key and value lie within them.
 func leafElement(b []byte) (flags uint32, key, value []byte, ok bool) {
@@ -173,9 +185,12 @@ func leafElement(b []byte) (flags uint32, key, value []byte, ok bool) {
 	return native.Uint32(b), b[start:middle], b[middle:end:end], true
 }
 
+// scavengedBytes is how much of a file is searched at a time. It is more than any row has. Tests lower it.
+var scavengedBytes = 64 << 20
+
 // scavenge calls found for whatever looks like a row of a leaf, in any page, even a
-// free one. It trusts no page's header, and leaves it to the seals to say what is real.
-func scavenge(content []byte, found func(key, value []byte)) {
+// free one. It trusts no page's header, and leaves it to the seals to say what is real. The bytes are good only during the call.
+func scavenge(path string, found func(key, value []byte)) error {
 	const smallestPageBytes = 4096
 	var leaf func(page []byte, inline bool)
 	leaf = func(page []byte, inline bool) {
@@ -190,8 +205,18 @@ func scavenge(content []byte, found func(key, value []byte)) {
 			}
 		}
 	}
-	for at := 0; at < len(content); at += smallestPageBytes {
-		leaf(content[at:], false)
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for content := new(bytes.Buffer); ; content.Next(scavengedBytes) {
+		if _, err := content.ReadFrom(io.LimitReader(file, int64(2*scavengedBytes-content.Len()))); err != nil || content.Len() == 0 {
+			return err
+		}
+		for at := 0; at < min(content.Len(), scavengedBytes); at += smallestPageBytes {
+			leaf(content.Bytes()[at:], false)
+		}
 	}
 }
 

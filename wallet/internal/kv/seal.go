@@ -11,6 +11,8 @@ import (
 type Keys struct {
 	Rows, State, Mirror cipher.AEAD
 	Digest              []byte
+	// Names hides the keys of the store's rows: see hidden.go. A store has it from its start, or never.
+	Names cipher.Block
 }
 
 // Seal encrypts a message under a random nonce, which it puts first. The same

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -37,9 +38,10 @@ func sumOf(content []byte) sum {
 // A branch leads to a node or a section, which has the keys from low up to the next branch's.
 // The first branch of a node begins where the node does, whatever its low says.
 type branch struct {
-	low  string
-	sum  sum
-	link *link // nil for a section
+	low   string
+	sum   sum
+	link  *link  // nil for a section
+	shelf uint64 // of a section, in a store that hides its keys
 }
 
 // A link is shared by all versions of the tree in which its node is the same.
@@ -62,15 +64,17 @@ type savedTree struct {
 	Root  uint64 // 0 while one section holds everything
 	Sum   sum
 	Nodes uint64 // the last number that a node was given
+	// Shelf is that of the one section. Shelves is the last that a section was given.
+	Shelf, Shelves uint64 `json:",omitempty"`
 }
 
-func (t savedTree) root() branch { return newBranch("", t.Sum, t.Root) }
+func (t savedTree) root() branch { return branch{"", t.Sum, linkTo(t.Root), t.Shelf} }
 
-func newBranch(low string, s sum, number uint64) branch {
+func linkTo(number uint64) *link {
 	if number == 0 {
-		return branch{low, s, nil}
+		return nil
 	}
-	return branch{low, s, &link{number: number}}
+	return &link{number: number}
 }
 
 func (b branch) number() uint64 {
@@ -93,31 +97,34 @@ func (n node) child(i int, parent span) span {
 
 func (s span) holds(key string) bool { return s.low <= key && (s.high == "" || key < s.high) }
 
-func (n node) encode() (content []byte) {
+func (t tree) encode(n node) (content []byte) {
 	for _, b := range n {
 		content = append(binary.AppendUvarint(content, uint64(len(b.low))), b.low...)
 		content = binary.AppendUvarint(append(content, b.sum[:]...), b.number())
+		if t.names != nil {
+			content = binary.AppendUvarint(content, b.shelf)
+		}
 	}
 	return content
 }
 
 // A tree reads the rows of one commit. Its methods panic at damage.
 type tree struct {
-	data, nodes *bolt.Bucket // nil in a store that is being made
-	cursor      *bolt.Cursor // of data
+	data, nodes bucket
 	loads       *atomic.Int64
+	names       cipher.Block // nil unless the store hides its keys
+	seal        cipher.AEAD  // for the nodes of such a store
 }
 
 func (db *DB) treeIn(tx *bolt.Tx) tree {
-	t := tree{data: tx.Bucket(dataBucket), nodes: tx.Bucket(treeBucket), loads: &db.loadedNodes}
-	if t.data != nil {
-		t.cursor = t.data.Cursor()
-	}
-	return t
+	return tree{bucketIn(tx, dataBucket), bucketIn(tx, treeBucket), &db.loadedNodes, db.keys.Names, db.keys.State}
 }
 
 func (t tree) readNode(b branch) node {
-	content := bytes.Clone(t.nodes.Get(recordKey(b.link.number)))
+	content := bytes.Clone(t.nodes.get(recordKey(b.link.number)))
+	if t.names != nil {
+		content, _ = Unseal(t.seal, content, nodeContext)
+	}
 	require(sumOf(content) == b.sum, "a part of its tree of hashes has been changed")
 	n, text := make(node, 0, maxBranches), string(content)
 	for at := 0; at < len(content); {
@@ -125,7 +132,12 @@ func (t tree) readNode(b branch) node {
 		low := text[at+size:][:length]
 		at += size + len(low)
 		number, size := binary.Uvarint(content[at+len(sum{}):])
-		n, at = append(n, newBranch(low, sum(content[at:]), number)), at+len(sum{})+size
+		child := branch{low: low, sum: sum(content[at:]), link: linkTo(number)}
+		if at += len(sum{}) + size; t.names != nil {
+			child.shelf, size = binary.Uvarint(content[at:])
+			at += size
+		}
+		n = append(n, child)
 	}
 	return n
 }
@@ -173,7 +185,8 @@ type section struct {
 	span
 	rows []sealedRow
 	// hashed holds the keys and nonces. They are copies, since the file could change after the check.
-	hashed []byte
+	hashed    []byte
+	decrypted []byte // room for hidden keys
 }
 
 type sealedRow struct{ key, nonce, body []byte }
@@ -189,20 +202,36 @@ func splitSealed(key, sealed []byte) sealedRow {
 	return sealedRow{key, sealed[:nonceBytes], sealed[nonceBytes:]}
 }
 
+const rowChanged = "a row has been changed, added, removed or put back"
+
 // read fills a section from the file.
 func (t tree) read(at span, into *section) {
-	const changed = "a row has been changed, added, removed or put back"
-	into.span, into.rows, into.hashed = at, into.rows[:0], into.hashed[:0]
-	if c := t.cursor; c != nil {
-		for key, sealed := c.Seek([]byte(at.low)); key != nil && (at.high == "" || string(key) < at.high); key, sealed = c.Next() {
-			require(len(into.rows) < maxSectionRows && len(key) <= bolt.MaxKeySize, changed)
-			r := splitSealed(key, sealed)
-			into.hashed = r.appendHashed(into.hashed)
-			nonceAt := len(into.hashed) - nonceBytes
-			into.rows = append(into.rows, sealedRow{into.hashed[nonceAt-len(key) : nonceAt], into.hashed[nonceAt:][:nonceBytes], r.body})
-		}
+	if into.span, into.rows, into.hashed = at, into.rows[:0], into.hashed[:0]; t.names == nil {
+		t.gatherRange(into)
+	} else {
+		t.gatherShelf(into)
 	}
-	require(sumOf(into.hashed) == at.sum, changed)
+	for i, r := range into.rows {
+		into.hashed = r.appendHashed(into.hashed)
+		nonceAt := len(into.hashed) - nonceBytes
+		into.rows[i] = sealedRow{into.hashed[nonceAt-len(r.key) : nonceAt], into.hashed[nonceAt:][:nonceBytes], r.body}
+	}
+	require(sumOf(into.hashed) == at.sum, rowChanged)
+}
+
+// gatherRange gives a section the rows that the file has for it, in order.
+func (t tree) gatherRange(s *section) {
+	for key, sealed := range t.data.from([]byte(s.low)) {
+		if s.high != "" && string(key) >= s.high {
+			break
+		}
+		s.add(key, sealed)
+	}
+}
+
+func (s *section) add(key, sealed []byte) {
+	require(len(s.rows) < maxSectionRows && len(key) <= bolt.MaxKeySize, rowChanged)
+	s.rows = append(s.rows, splitSealed(key, sealed))
 }
 
 // from returns the place of the first row whose key is not below a key.
@@ -250,7 +279,7 @@ func separator(before, key []byte) string {
 // saveNodes writes some branches as nodes, and returns the branches to those. The first reuses a number, unless that is 0.
 func (t tree) saveNodes(saved *savedTree, low string, number uint64, branches []branch) (parents []branch) {
 	if len(branches) == 0 && number != 0 {
-		must(0, t.nodes.Delete(recordKey(number)))
+		t.nodes.set(recordKey(number), nil)
 	}
 	for from, run := range evenly(branches, maxBranches) {
 		if from > 0 {
@@ -262,9 +291,12 @@ func (t tree) saveNodes(saved *savedTree, low string, number uint64, branches []
 			t.loads.Add(1)
 		}
 		n := node(run)
-		content := n.encode()
-		must(0, t.nodes.Put(recordKey(number), content))
-		parent := newBranch(low, sumOf(content), number)
+		content := t.encode(n)
+		parent := branch{low: low, sum: sumOf(content), link: linkTo(number)}
+		if t.names != nil {
+			content = Seal(t.seal, content, nodeContext)
+		}
+		t.nodes.set(recordKey(number), content)
 		parent.link.loaded.Store(&n)
 		parents = append(parents, parent)
 	}
@@ -278,9 +310,10 @@ func (t tree) saveRoot(saved *savedTree, top []branch) branch {
 	}
 	root := branch{sum: sumOf(nil)}
 	if len(top) == 1 {
-		root.sum, root.link = top[0].sum, top[0].link
+		root = top[0]
+		root.low = ""
 	}
-	saved.Root, saved.Sum = root.number(), root.sum
+	saved.Root, saved.Sum, saved.Shelf = root.number(), root.sum, root.shelf
 	if t.loads.Load() > maxLoadedNodes {
 		t.loads.Store(0)
 		return saved.root()
