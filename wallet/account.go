@@ -25,8 +25,9 @@ const (
 	fenceTable    = 'f' // → fenceRow
 	heardTable    = 'H' // → heard
 
-	ownerTable   = 'o' // → owner
-	balanceTable = 'b' // → totals
+	unmarkedTable = 'U' // → true, from a sale until the store saves the number of its next mark
+	ownerTable    = 'o' // → owner
+	balanceTable  = 'b' // → totals
 	// A coin enters coinTable once and stays. It is also in spendableTable, or in
 	// missingTable, or an input of a pending payment, or else it has been spent.
 	// All three are in order of time, so that a commit writes the same few pages

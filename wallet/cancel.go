@@ -15,8 +15,14 @@ import (
 // it was cancelled, and confirmed if it settled first. If it is too old to say, it may have settled.
 //
 // It is safe to repeat. With [ErrUnsigned] it returns the second payment instead, for the device to sign.
-func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, error) {
+// If an old copy may have made the first as a second try at a key or a debt, its rejection comes with [ErrMaybePaid].
+func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (first Payment, err error) {
 	var target saved
+	defer func() {
+		if target.Key.Name != "" || target.For != nil {
+			err = w.doubtRejection(first, err)
+		}
+	}()
 	var resumed bool
 	back, err := w.send(ctx, c, func(a account) (saved, error) {
 		var found bool

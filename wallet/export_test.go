@@ -22,3 +22,9 @@ func (w *Wallet) ForgetDigest(r Receipt) error {
 		return nil
 	})
 }
+
+// SendNoMarks is for a test whose cluster must be called from one goroutine.
+func (s *Store) SendNoMarks() { s.fenced = false }
+
+// ForgetMarks makes a store one that an earlier release wrote.
+func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) { *row = fenceRow{} }) }

@@ -33,8 +33,9 @@ const (
 	thoroughPatience, quickPatience = 5 * time.Second, time.Second
 	// lookLasts is how long a call's look also serves for its mark.
 	lookLasts = time.Second
-	// These bound a look, in steps between marks. With the default window they are 35 days, and a day for a store that has no [fenceRow].
-	maxLookSteps, firstLookSteps = 35 * 576, 576
+	// maxLookSteps bounds a look, in steps between marks. With the default window it is 35 days.
+	// A store that has no [fenceRow] looks back to clockErrorSteps before its last line, which is a day.
+	maxLookSteps, clockErrorSteps = 35 * 576, 576
 )
 
 // fenceRow is the row of fenceTable.
@@ -43,7 +44,7 @@ type fenceRow struct {
 	Next markPlace `json:"next"`
 	// Revoked has the hash of each revoked token for which the cluster has no mark yet.
 	Revoked [][]byte `json:"revoked,omitempty"`
-	// Owed says that a call has ended with no mark after its change.
+	// Owed says that some change has no mark after it.
 	Owed bool `json:"owed,omitempty"`
 	// Unchecked says that a payment may have been saved before a look, as in an outage.
 	// Held has those that were pending if the look then showed an old copy. They are never sent.
@@ -54,6 +55,7 @@ type fenceRow struct {
 // A fence is what an open store knows of its marks.
 type fence struct {
 	row             atomic.Pointer[fenceRow]
+	lastLine        int64 // the time of the last that the store had as it was opened, in Unix seconds
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
@@ -82,13 +84,32 @@ func isWithin(span time.Duration, at *time.Time) bool { return at != nil && time
 func fenceRowIn(tx *kv.Tx) *fenceRow {
 	row := new(fenceRow)
 	load(tx, []byte{fenceTable}, row)
+	row.Owed = row.Owed || len(unmarkedIn(tx)) > 0
 	return row
+}
+
+func unmarkedIn(tx *kv.Tx) (keys [][]byte) {
+	for key := range tx.Ascend([]byte{unmarkedTable}, nil) {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// oweMark is for the change that makes a sale, so that a crash does not forget its mark. A payment needs none, since it is marked whenever it is sent.
+func (w *Wallet) oweMark(a account) {
+	if w.store.fenced && a.mayPay() == nil {
+		save(a.tx, a.key(unmarkedTable), true)
+	}
 }
 
 // change needs an update that runs alone.
 func (f *fence) change(tx *kv.Tx, change func(*fenceRow)) {
 	row := fenceRowIn(tx)
-	change(row)
+	if change(row); !row.Owed {
+		for _, key := range unmarkedIn(tx) {
+			tx.Set(key, nil)
+		}
+	}
 	save(tx, []byte{fenceTable}, row)
 	f.row.Store(row)
 }
@@ -222,9 +243,10 @@ func (s *Store) look(ctx context.Context, c Cluster) error {
 // lookFrom returns where a look begins, given [fenceRow.Next].
 func (m marks) lookFrom(next markPlace) markPlace {
 	now := clusterTime(m.info).Unix()
+	if next.Expiry == 0 {
+		next.Expiry = min(m.lastLine, now) - clockErrorSteps*m.step()
+	}
 	switch earliest := now - maxLookSteps*m.step(); {
-	case next.Expiry == 0:
-		return markPlace{Expiry: m.roundUp(now - firstLookSteps*m.step())}
 	case next.Expiry < earliest:
 		return markPlace{Expiry: m.roundUp(earliest)}
 	case next.Number == 0: // it may be from a clock that was fast
@@ -237,7 +259,7 @@ func (m marks) lookFrom(next markPlace) markPlace {
 func (s *Store) record(ctx context.Context, m marks, seen sighting) error {
 	var revoked []string
 	for hash, caller := range *s.callers.Load() {
-		reasons, err := m.ask(ctx, mapAll(seen.expiries, func(expiry int64) money.Payment { return m.revoking(hash[:], expiry) })...)
+		reasons, err := m.ask(ctx, mapAll(seen.expiries, func(expiry int64) markName { return revoking(hash[:], expiry) })...)
 		if err != nil {
 			return err
 		} else if slices.ContainsFunc(reasons, isMarked) {
@@ -375,14 +397,14 @@ func (s *Store) leaveNextMark(ctx context.Context, m marks, thorough bool) error
 	if err := s.changeFence(func(row *fenceRow) { row.Next, row.Owed, revoked = next, false, row.Revoked }); err != nil {
 		return err
 	}
-	revocations := mapAll(revoked, func(hash []byte) money.Payment { return m.revoking(hash, at.Expiry) })
+	revocations := mapAll(revoked, func(hash []byte) markName { return revoking(hash, at.Expiry) })
 	err := forBothTwins(ctx, func(ctx context.Context, t twin) (err error) {
-		var lacking []money.Payment
+		var lacking []markName
 		if at != s.fence.arrived[t] {
 			lacking, err = m.lackingBefore(ctx, t, at)
 		}
 		if err == nil { // revocations go first, since a copy asks about them once it has found a numbered mark
-			err = m.leave(ctx, t, thorough || len(revoked) > 0, slices.Concat(revocations, lacking, m.run(at, 1))...)
+			err = m.leave(ctx, t, thorough || len(revoked) > 0, slices.Concat(revocations, lacking, numberedFrom(at, 1))...)
 		}
 		if err == nil {
 			s.fence.arrived[t] = next
@@ -403,10 +425,21 @@ func (s *Store) keepMarking(ctx context.Context, c Cluster, report func(error)) 
 		defer cancel()
 		report(s.inFencesTurn(ctx, c, do))
 	}
+	last := s.fence.row.Load().Next
 	for looked := time.Now(); s.fenced && sleep.For(ctx, maintainInterval); {
 		if !s.fence.checked.Load() || time.Since(looked) > max(c.Info().AdmissionWindow, thoroughInterval) {
 			run(s.look)
 			looked = time.Now()
+		} else if last.Number > 0 { // a crash may have come between saving that number and sending its mark
+			run(func(ctx context.Context, c Cluster) error {
+				reasons, err := s.marksAt(c).ask(ctx, numbered(markPlace{last.Expiry, last.Number - 1}))
+				if err != nil {
+					return err
+				} else if last = (markPlace{}); isMarked(reasons[0]) {
+					return nil
+				}
+				return s.changeFence(func(row *fenceRow) { row.Owed = true })
+			})
 		} else if s.owesMark() && !s.fence.hasMissedWithin(quickPatience) {
 			run(func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, s.fence.thorough.Allow()) })
 		}

@@ -12,10 +12,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
+
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // putBackAfterPaying returns a closed wallet whose files are both from before it paid a stranger 5 under the key "k".
@@ -253,7 +256,7 @@ func TestMarksKeepTheirBytes(t *testing.T) {
 		for ref := range l.outcomes {
 			ids = append(ids, ref.ID(network).String())
 		}
-		if slices.Sort(ids); !slices.Equal(ids, []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "ba9eaefde527bfbdc2f8820bf7c5bf721e0004c0b286d47046a0cb2762207f00"}) {
+		if slices.Sort(ids); !slices.Equal(ids, []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7"}) {
 			t.Errorf("the first mark is %s", ids)
 		}
 	})
@@ -353,7 +356,7 @@ func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, ctx, w := newLedger(), t.Context(), mirrored(t)
 		first, second := ledgerInPart{l, []int{0, 1, 2}}, ledgerInPart{l, []int{2, 3, 4}}
-		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}} {
+		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}, {first, l}} {
 			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
 			w = w.snapshot(t)()
 			if must(w.Receive(ctx, at[0], sale)); time.Since(began) > 2*time.Second {
@@ -390,4 +393,37 @@ func TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew(t *testing.T)
 	l.elapsed = time.Hour
 	repeat()
 	must(w.Pay(ctx, l, stranger, 5, wallet.WithKey("new"), wallet.KeyMadeAt(time.Now().Add(l.elapsed))))
+}
+
+func TestACrashBeforeASalesMarkLeavesItOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		sale := l.give(w.Address(), 1, 7)[0]
+		old, crashed := w.snapshot(t), []func() testWallet{}
+		l.before = away
+		kv.Commit = func(tx *bolt.Tx) error {
+			defer func() { crashed = append(crashed, w.snapshot(t)) }()
+			return tx.Commit()
+		}
+		must(w.Receive(t.Context(), l, sale))
+		kv.Commit, l.before = (*bolt.Tx).Commit, nil
+		for _, restart := range crashed {
+			clear(l.outcomes)
+			restart().maintainFor(t, l, time.Second)
+			copied := old()
+			old = copied.snapshot(t)
+			wantErrorIs(t, errorOf(copied.Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+		}
+	})
+}
+
+func TestACopyFromBeforeTheUpgradeLooksBackToItsLastLine(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 7))
+	clear(l.outcomes)
+	check(w.store.ForgetMarks())
+	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	must(w.snapshot(t)().Receive(t.Context(), l, sale))
+	l.elapsed = 30 * time.Hour
+	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 }

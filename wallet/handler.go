@@ -76,50 +76,69 @@ type refusal struct{ error }
 type commandsKey struct{}
 
 // ofOwner makes a call about one owner's wallet. An error that keeps it from the wallet says nothing of earlier calls.
-func ofOwner[In interface{ GetOwner() string }, Out any](s *Store, run func(context.Context, *Wallet, In) (*Out, error)) func(context.Context, In) (*Out, error) {
+func ofOwner[In interface{ GetOwner() string }, Out any](h handler, run func(context.Context, *Wallet, In) (*Out, error)) func(context.Context, In) (*Out, error) {
 	return func(ctx context.Context, in In) (*Out, error) {
 		if in.GetOwner() == "" { // or a caller that lost its customer's name would spend the bank's own coins
 			return nil, invalid(fmt.Errorf("the call names no owner: give one, or %q for the store's first", DefaultOwner))
 		}
-		w, err := s.Wallet(in.GetOwner())
-		if err != nil {
+		w, err := h.store.Wallet(in.GetOwner())
+		if errors.Is(err, errNotFound) {
+			return nil, h.doubtOwner(ctx, in, err)
+		} else if err != nil {
 			return nil, err
 		}
 		return run(ctx, w, in)
 	}
 }
 
+// doubtOwner is for a call whose owner the store lacks. If the call has a key, or a token for one, the store may have lost its payment with that owner.
+func (h handler) doubtOwner(ctx context.Context, in any, absence error) error {
+	var since time.Time
+	switch in := in.(type) {
+	case interface{ GetKeyMade() *timestamppb.Timestamp }:
+		since = timeFrom(in.GetKeyMade())
+	case interface{ GetKey() string }, interface{ GetToken() string }:
+	default:
+		return absence
+	}
+	w, err := h.store.Wallet(DefaultOwner)
+	if err != nil {
+		return err
+	}
+	return w.doubtAbsence(ctx, h.cluster, absence, since)
+}
+
 func (h handler) routes() http.Handler {
-	mux, s := http.NewServeMux(), h.store
+	mux := http.NewServeMux()
 	serves(mux, "AddOwners", h.addOwners)
-	serves(mux, "GetOwner", ofOwner(s, h.getOwner))
+	serves(mux, "GetOwner", ofOwner(h, h.getOwner))
 	serves(mux, "ListOwners", h.listOwners)
-	serves(mux, "MakeRequest", ofOwner(s, h.makeRequest))
-	serves(mux, "GetRequest", ofOwner(s, h.getRequest))
-	serves(mux, "Receive", ofOwner(s, h.receive))
-	serves(mux, "Pay", ofOwner(s, h.pay))
-	serves(mux, "Refund", ofOwner(s, h.refund))
-	serves(mux, "PayList", ofOwner(s, h.payList))
-	serves(mux, "GetListProgress", ofOwner(s, h.getListProgress))
-	serves(mux, "GetPayment", ofOwner(s, h.getPayment))
-	serves(mux, "Cancel", ofOwner(s, h.cancel))
-	serves(mux, "Statement", ofOwner(s, h.statement))
+	serves(mux, "MakeRequest", ofOwner(h, h.makeRequest))
+	serves(mux, "GetRequest", ofOwner(h, h.getRequest))
+	serves(mux, "Receive", ofOwner(h, h.receive))
+	serves(mux, "Pay", ofOwner(h, h.pay))
+	serves(mux, "Refund", ofOwner(h, h.refund))
+	serves(mux, "PayList", ofOwner(h, h.payList))
+	serves(mux, "GetListProgress", ofOwner(h, h.getListProgress))
+	serves(mux, "GetPayment", ofOwner(h, h.getPayment))
+	serves(mux, "Cancel", ofOwner(h, h.cancel))
+	serves(mux, "Statement", ofOwner(h, h.statement))
 	serves(mux, "Feed", h.feed)
-	serves(mux, "GetBook", ofOwner(s, h.getBook))
-	serves(mux, "PrepareOrder", ofOwner(s, h.prepareOrder))
-	serves(mux, "SubmitOrder", ofOwner(s, h.submitOrder))
-	serves(mux, "ListOrders", ofOwner(s, h.listOrders))
+	serves(mux, "GetBook", ofOwner(h, h.getBook))
+	serves(mux, "PrepareOrder", ofOwner(h, h.prepareOrder))
+	serves(mux, "SubmitOrder", ofOwner(h, h.submitOrder))
+	serves(mux, "ListOrders", ofOwner(h, h.listOrders))
 	serves(mux, "Claims", h.claims)
 	serves(mux, "Recheck", h.recheck)
-	serves(mux, "RecoverAuthority", ofOwner(s, h.recoverAuthority))
-	serves(mux, "Sign", ofOwner(s, h.sign))
-	serves(mux, "Prove", ofOwner(s, h.prove))
-	serves(mux, "Reserve", ofOwner(s, h.reserve))
-	serves(mux, "TakeToken", ofOwner(s, h.takeToken))
-	serves(mux, "Capture", ofOwner(s, h.capture))
-	serves(mux, "Reclaim", ofOwner(s, h.reclaim))
+	serves(mux, "RecoverAuthority", ofOwner(h, h.recoverAuthority))
+	serves(mux, "Sign", ofOwner(h, h.sign))
+	serves(mux, "Prove", ofOwner(h, h.prove))
+	serves(mux, "Reserve", ofOwner(h, h.reserve))
+	serves(mux, "TakeToken", ofOwner(h, h.takeToken))
+	serves(mux, "Capture", ofOwner(h, h.capture))
+	serves(mux, "Reclaim", ofOwner(h, h.reclaim))
 	if h.forCommands {
-		serves(mux, "Maintain", ofOwner(s, h.maintain))
+		serves(mux, "Maintain", ofOwner(h, h.maintain))
 		serves(mux, "Callers", h.callers)
 	}
 	return mux
@@ -164,8 +183,7 @@ func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) 
 }
 
 func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
-	info := h.cluster.Info()
-	now := clusterTime(info).Add(-info.ClockLead)
+	now := timeOfDay(h.cluster.Info())
 	expires := now.Add(DefaultRequestLife)
 	if in.Expires != nil {
 		expires = in.Expires.AsTime()
@@ -253,8 +271,8 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 }
 
 func (h handler) getListProgress(ctx context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
-	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
-		return nil, err
+	if err := h.store.LookForLaterCopy(ctx, h.cluster); err != nil {
+		return nil, maybePaid(err)
 	}
 	paid, err := w.ListProgress(in.Key)
 	return &walletapi.GetListProgressResponse{Confirmed: int64(paid)}, err
@@ -272,6 +290,9 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 	if h.forCommands && in.Key == "" {
 		p, err := w.Cancel(ctx, h.cluster, idFrom(in.Id))
 		return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
+	}
+	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+		return nil, err
 	}
 	p, err := w.PaymentFor(in.Key)
 	if p.Repeated = true; err == nil && p.Pending() {

@@ -326,7 +326,8 @@ func salvageOf(t *testing.T, rows map[string][]byte) testWallet {
 	}))
 	check(db.Close())
 	store, _, err := wallet.Salvage(path, knownPhrase, damaged, network, issuer, wallet.Options{NoMirror: true})
-	return adopt(t, path, must(store, err))
+	must(store, err).SendNoMarks()
+	return adopt(t, path, store)
 }
 
 // salvage loses some rows and finds older versions of others, and then does as docs/wallet.md says.

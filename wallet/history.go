@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -59,6 +60,18 @@ func (w *Wallet) doubtRejection(p Payment, err error) error {
 	return errors.Join(maybePaid(w.view(func(a account) error { return a.checkRejection(p) })), err)
 }
 
+// doubtAbsence is for a call that may be a repeat, and has not found the sale or the owner that it names. since is when the first call can have been, or zero.
+func (w *Wallet) doubtAbsence(ctx context.Context, c Cluster, absence error, since time.Time) error {
+	unasked := w.store.LookForLaterCopy(ctx, c)
+	doubted, unread := read(w, func(a account) bool { return a.savedHistory(c.Info()).mayLackSince(since.Unix()) })
+	if doubted {
+		return fmt.Errorf("%v, but %w", absence, errLostHistory)
+	} else if unasked != nil || unread != nil {
+		return maybePaid(errors.Join(absence, unasked))
+	}
+	return absence
+}
+
 func (h history) mayLack(unix int64, margin time.Duration) bool {
 	return h.stale || h.lostUntil != 0 && unix <= time.Unix(h.lostUntil, 0).Add(margin).Unix()
 }
@@ -76,7 +89,7 @@ func (h history) mayLackDated(unix int64) bool {
 func (a account) checkKeyIsNew(info client.Info, key callerKey, made time.Time) error {
 	switch h := a.history(info); {
 	case key.Name == "":
-	case h.lostUntil != 0 && a.tx.Get(a.key(refusedTable, []byte(key.Name))) != nil:
+	case a.mayLackAnything() && a.tx.Get(a.key(refusedTable, []byte(key.Name))) != nil:
 		return mark(fmt.Errorf("the key %q was in use by the time the wallet lost some of its history, so %w: ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
 	case made.After(clusterTime(h.info).Add(callerClockError)):
 		return passing(errors.New("the key is dated in the future: set the caller's clock"))

@@ -99,6 +99,12 @@ func readLine(tx *kv.Tx, number uint64) (l line, found bool) {
 	return l, row != nil
 }
 
+// lastLineAt returns the start of 1970 for a store that has no line.
+func lastLineAt(tx *kv.Tx) time.Time {
+	last, _ := readLine(tx, binary.BigEndian.Uint64(tx.Get([]byte{countTable})))
+	return time.Unix(0, last.time)
+}
+
 // linesPart is the part of the store that has the lines.
 const linesPart = "lines"
 

@@ -65,17 +65,17 @@ func (a account) listKeys() (keys []string) {
 	return slices.Compact(keys)
 }
 
-func (a account) unfinishedLists() []string {
-	return slices.DeleteFunc(a.lists().Open, func(key string) bool {
-		var confirmed uint64
-		for _, s := range a.paymentsOfList(key) {
-			if s.confirmed() {
-				confirmed += (&batch{payees: payeesOf(s)}).terms().Amount
-			}
+func (a account) unfinishedLists() []string { return slices.DeleteFunc(a.lists().Open, a.isListPaid) }
+
+func (a account) isListPaid(key string) bool {
+	var confirmed uint64
+	for _, s := range a.paymentsOfList(key) {
+		if s.confirmed() {
+			confirmed += (&batch{payees: payeesOf(s)}).terms().Amount
 		}
-		use, _ := a.keyRow(key)
-		return confirmed >= use.Terms.Amount
-	})
+	}
+	use, _ := a.keyRow(key)
+	return confirmed >= use.Terms.Amount
 }
 
 // paymentsOfList returns the latest payment of each batch that has one.

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,16 +18,20 @@ import (
 // there that outlasts its machine. It follows from the recovery phrase, a name and an expiry, so only copies of the store
 // can make it or ask about it. Copies of other releases must find it too, so none of its bytes may change.
 //
-// Each mark is sent as two twins, which have different coordinators unless the cluster has only one. It has been left only once the
-// cluster has both, so either answers a question about it, and a look needs no one coordinator.
+// Each mark is sent as two twins, which have different coordinators unless the cluster has only one, and often different shards.
+// Either shows the mark. It is owed until the cluster has both, so a look can do without either coordinator.
 type marks struct {
-	cluster Cluster
-	info    client.Info
-	seed    seed
-	key     money.PrivateKey
+	cluster  Cluster
+	info     client.Info
+	seed     seed
+	key      money.PrivateKey
+	lastLine int64 // see [fence]
+	sparing  bool  // one twin's answers are enough
 }
 
-func (s *Store) marksAt(c Cluster) marks { return marks{c, c.Info(), s.seed, s.seed.key("mark")} }
+func (s *Store) marksAt(c Cluster) marks {
+	return marks{c, c.Info(), s.seed, s.seed.key("mark"), s.fence.lastLine, false}
+}
 
 // step is the seconds between the expiries that marks can have.
 func (m marks) step() int64 { return max(windowSeconds(m.info)/2, 1) }
@@ -42,44 +47,77 @@ type markPlace struct {
 	Number uint64 `json:"number"`
 }
 
-func (m marks) named(name string, expiry int64) money.Payment {
-	output := money.Output{Owner: m.key.Owner(), Value: 1}
-	absent := money.Coin{Payment: money.ID(m.seed.derive("mark", fmt.Sprint(expiry), name)), Output: output}
-	return money.Payment{Format: money.Format1, Network: m.info.Network, Expiry: expiry, Inputs: []money.Coin{absent}, Outputs: []money.Output{output}}
-}
-
-func (m marks) numbered(at markPlace) money.Payment { return m.named(fmt.Sprint(at.Number), at.Expiry) }
-
-func (m marks) revoking(tokenHash []byte, expiry int64) money.Payment {
-	return m.named(fmt.Sprintf("revoked %x", tokenHash), expiry)
-}
-
-func isMarked(r api.Reason) bool { return r == api.Reason_REASON_INPUT_ABSENT }
-
-// A twin is one of a mark's two payments.
+// A twin says which of a mark's two payments is meant.
 type twin int
 
 const twins = 2
 
-// of steers a mark to the first site or the last, which share no coordinator.
-func (t twin) of(mark money.Payment) money.Payment {
-	mark.Steer(int(t) * (money.Sites - 1))
-	return mark
+// A markName says which mark is meant.
+type markName struct {
+	text   string
+	expiry int64
 }
 
-// ask turns to the other twin of each mark about which it has had no answer.
-func (m marks) ask(ctx context.Context, all ...money.Payment) ([]api.Reason, error) {
-	return m.askInTurn(ctx, []twin{0, 1}, all...)
+func numbered(at markPlace) markName { return markName{fmt.Sprint(at.Number), at.Expiry} }
+
+func revoking(tokenHash []byte, expiry int64) markName {
+	return markName{fmt.Sprintf("revoked %x", tokenHash), expiry}
 }
 
-func (m marks) askInTurn(ctx context.Context, some []twin, all ...money.Payment) ([]api.Reason, error) {
-	tries := 0
-	results, err := patiently(client.WithTwoSites(ctx), func(ctx context.Context, all ...money.Payment) ([]client.Result, error) {
-		t := some[tries%len(some)]
-		tries++
-		return m.cluster.Outcomes(ctx, mapAll(mapAll(all, t.of), func(p money.Payment) money.Ref { return p.Ref() })...)
-	}, all, isUnanswered)
-	if err != nil || slices.ContainsFunc(results, isUnanswered) {
+// payment steers one twin to the first site and one to the last, which share no coordinator.
+func (m marks) payment(name markName, t twin) (money.Payment, money.Ref) {
+	output := money.Output{Owner: m.key.Owner(), Value: 1}
+	absent := money.Coin{Payment: money.ID(m.seed.derive("mark", fmt.Sprint(name.expiry), name.text)), Index: uint16(t), Output: output}
+	p := money.Payment{Format: money.Format1, Network: m.info.Network, Expiry: name.expiry, Inputs: []money.Coin{absent}, Outputs: []money.Output{output}}
+	ref := p.Steer(int(t) * (money.Sites - 1))
+	return p, ref
+}
+
+func isMarked(r api.Reason) bool { return r == api.Reason_REASON_INPUT_ABSENT }
+
+// ask fails unless it has an answer for at least one twin of each mark.
+func (m marks) ask(ctx context.Context, all ...markName) ([]api.Reason, error) {
+	return answered(patiently(ctx, m.askBoth, all, isUnavailable))
+}
+
+func isUnavailable(r client.Result) bool { return r.Reason == api.Reason_REASON_UNAVAILABLE }
+
+func (m marks) askBoth(ctx context.Context, all ...markName) ([]client.Result, error) {
+	var answers [twins][]client.Result
+	ask := func(ctx context.Context, t twin) (err error) {
+		answers[t], err = outcomes(ctx, m.cluster, m.refs(all, t), func(r client.Result) bool { return isUnanswered(r) && !isUnavailable(r) })
+		_, err = answered(answers[t], err)
+		return err
+	}
+	if m.sparing && ask(ctx, 0) == nil {
+		return answers[0], nil
+	}
+	err := forBothTwins(ctx, ask)
+	var best []client.Result
+	for _, results := range answers {
+		if best == nil {
+			best = results
+		}
+		for i, r := range results {
+			if isUnanswered(best[i]) || isMarked(r.Reason) {
+				best[i] = r
+			}
+		}
+	}
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+func (m marks) refs(all []markName, t twin) []money.Ref {
+	return mapAll(all, func(name markName) money.Ref { _, ref := m.payment(name, t); return ref })
+}
+
+func answered(results []client.Result, err error) ([]api.Reason, error) {
+	if errors.Is(err, errUnchecked) {
+		return nil, err
+	} else if err != nil || slices.ContainsFunc(results, isUnanswered) {
 		return nil, passing(errors.Join(errUnchecked, err))
 	}
 	return mapAll(results, func(r client.Result) api.Reason { return r.Reason }), nil
@@ -101,17 +139,17 @@ func forBothTwins(ctx context.Context, do func(context.Context, twin) error) err
 		})
 	}
 	both.Wait()
-	return errors.Join(errs[:]...)
+	return cmp.Or(errs[:]...)
 }
 
 // leave sends a twin of some marks, in order, and succeeds once the cluster has them. If it is thorough, two sites must say so.
-func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...money.Payment) error {
-	for _, mark := range all {
-		p := t.of(mark)
+func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...markName) error {
+	for _, name := range all {
+		p, ref := m.payment(name, t)
 		p.Sign(m.key)
 		result, err := m.cluster.Submit(ctx, p.Encode())
 		if err == nil && thorough {
-			result, err = askOutcome(ctx, m.cluster, p.Ref(), errors.New("no two sites say that the cluster has the wallet's mark"))
+			result, err = askOutcome(ctx, m.cluster, ref, errors.New("no two sites say that the cluster has the wallet's mark"))
 		}
 		if err != nil {
 			return err
@@ -123,12 +161,12 @@ func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...money.Pa
 }
 
 // lackingBefore returns the marks before one, with its expiry, of which the cluster lacks a twin. They are left in order, so it has all before any that it has.
-func (m marks) lackingBefore(ctx context.Context, t twin, at markPlace) (lacking []money.Payment, _ error) {
+func (m marks) lackingBefore(ctx context.Context, t twin, at markPlace) (lacking []markName, _ error) {
 	for atOnce := uint64(1); at.Number > 0; atOnce *= 2 {
 		atOnce = min(atOnce, at.Number)
 		at.Number -= atOnce
-		asked := m.run(at, int(atOnce))
-		reasons, err := m.askInTurn(ctx, []twin{t}, asked...)
+		asked := numberedFrom(at, int(atOnce))
+		reasons, err := answered(outcomes(ctx, m.cluster, m.refs(asked, t), isUnanswered))
 		if lacking = append(asked[countMarked(reasons):], lacking...); err != nil || countMarked(reasons) > 0 {
 			return lacking, err
 		}
@@ -136,9 +174,9 @@ func (m marks) lackingBefore(ctx context.Context, t twin, at markPlace) (lacking
 	return lacking, nil
 }
 
-// run returns so many numbered marks, from one on.
-func (m marks) run(from markPlace, count int) []money.Payment {
-	return mapAll(places(count), func(i int) money.Payment { return m.numbered(markPlace{from.Expiry, from.Number + uint64(i)}) })
+// numberedFrom returns so many numbered marks, from one on.
+func numberedFrom(from markPlace, count int) []markName {
+	return mapAll(places(count), func(i int) markName { return numbered(markPlace{from.Expiry, from.Number + uint64(i)}) })
 }
 
 // countMarked returns how many marks of a run the cluster has, before the first that it lacks.
@@ -165,16 +203,18 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 	for expiry := from.Expiry + m.step(); expiry <= latest && len(asked) < marksPerQuestion; expiry += m.step() {
 		asked = append(asked, markPlace{Expiry: expiry})
 	}
-	reasons, err := m.ask(ctx, mapAll(asked, m.numbered)...)
+	m.sparing = from.Expiry < latest-2*marksPerQuestion*m.step() // or a look after idle weeks would take twice as long
+	reasons, err := m.ask(ctx, mapAll(asked, numbered)...)
 	seen := sighting{next: from, isLast: len(asked) < marksPerQuestion}
 	for i, reason := range reasons {
 		if isMarked(reason) {
 			seen.expiries, seen.next = append(seen.expiries, asked[i].Expiry), asked[i]
 		}
 	}
+	m.sparing = false
 	for atOnce, more := 16, len(seen.expiries) > 0; more && err == nil; atOnce = min(2*atOnce, marksPerQuestion) {
 		var found []api.Reason
-		found, err = m.ask(ctx, m.run(seen.next, atOnce)...)
+		found, err = m.ask(ctx, numberedFrom(seen.next, atOnce)...)
 		seen.next.Number, more = seen.next.Number+uint64(countMarked(found)), countMarked(found) == atOnce
 	}
 	// The next stretch overlaps this one by more than a window, in which marks may yet arrive. Moving on costs a commit, which a short stretch is not worth.

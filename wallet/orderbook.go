@@ -37,7 +37,7 @@ type OrderRecord struct {
 // bookedOrder is a row of orderTable.
 type bookedOrder struct {
 	OrderRecord
-	Open *orderFile `json:"open,omitempty"` // unsigned, while the order is open
+	Open *orderFile `json:"open,omitempty"` // unsigned, while the order is open, or a restore of the cluster could open it again
 }
 
 func recordOf(p money.Payment, state OrderState, at time.Time) OrderRecord {
@@ -92,17 +92,19 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		return nil, err
 	}
 	records := make([]OrderRecord, len(booked))
-	err = forEach(maxParallel, places(len(booked)), func(i int) (err error) {
+	err = forEach(maxParallel, places(len(booked)), func(i int) error {
 		if records[i] = booked[i].OrderRecord; booked[i].Open == nil {
 			return nil
 		}
-		if records[i], err = fateOf(ctx, c, booked[i]); err != nil || records[i].State == OrderOpen {
+		now, err := fateOf(ctx, c, booked[i])
+		if now.State == OrderUnknown && (void[now.Digest] || booked[i].State == OrderVoid) {
+			now.State = OrderVoid
+		}
+		if records[i] = now.OrderRecord; err != nil || now.Open != nil && now.State == booked[i].State {
 			return passing(err)
-		} else if records[i].State == OrderUnknown && void[records[i].Digest] {
-			records[i].State = OrderVoid
 		}
 		return w.update(func(a account) error {
-			save(a.tx, a.orderKey(records[i].Digest), bookedOrder{OrderRecord: records[i]})
+			save(a.tx, a.orderKey(records[i].Digest), now)
 			return nil
 		})
 	})
@@ -130,10 +132,10 @@ func (a account) orders(window time.Duration) []bookedOrder {
 	return all
 }
 
-func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, error) {
+func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, error) {
 	o, err := newOrder(*booked.Open)
 	if err != nil {
-		return OrderRecord{}, err
+		return bookedOrder{}, err
 	}
 	p, err := o.fate(ctx, c)
 	r := booked.OrderRecord
@@ -144,9 +146,14 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, er
 	case forgotten(p.Result):
 		r.State = OrderUnknown
 	case p.Result.Final():
-		r.State = OrderVoid
+		if r.State = OrderVoid; clusterTime(c.Info()).Before(o.Expires()) {
+			return bookedOrder{r, booked.Open}, err
+		}
+	default:
+		r.State = OrderOpen
+		return bookedOrder{r, booked.Open}, err
 	}
-	return r, err
+	return bookedOrder{OrderRecord: r}, err
 }
 
 // fate sends nothing. It returns the copy that is confirmed, or a rejection if none ever can be. Otherwise the result is undecided, or too old to say.

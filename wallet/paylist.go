@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
 
@@ -430,11 +431,12 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 	return refusal
 }
 
-// ListProgress returns how many lines of the list with a key are confirmed. A wallet that may have forgotten the list gives [ErrMaybePaid].
+// ListProgress returns how many lines of the list with a key are confirmed. A wallet that may have forgotten some gives [ErrMaybePaid].
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
 	var forgotten bool
 	payments, err := list(w, func(a account) []saved {
-		forgotten = callerKey{Name: normalName(key)}.isNew(a) && a.mayLackAnything()
+		use, used := a.keyRow(normalName(key))
+		forgotten = a.savedHistory(client.Info{}).mayLackSince(use.Began) && (!used || !a.isListPaid(normalName(key)))
 		return a.paymentsOfList(normalName(key))
 	})
 	if forgotten {

@@ -117,6 +117,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
+		w.oweMark(a)
 		return nil
 	})
 	if err == nil {

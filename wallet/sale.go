@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"kestrel.example/kestrel/money"
 )
@@ -13,12 +14,7 @@ import (
 func (w *Wallet) RefundSale(ctx context.Context, c Cluster, reference string, amount uint64, to money.Owner, options ...PayOption) (Payment, error) {
 	sale, err := w.Request(reference)
 	if err != nil {
-		if doubted, unread := read(w, account.mayLackAnything); unread != nil {
-			err = maybePaid(err)
-		} else if doubted {
-			err = fmt.Errorf("%v, but %w", err, errLostHistory)
-		}
-		return Payment{}, err
+		return Payment{}, w.doubtAbsence(ctx, c, err, time.Time{})
 	}
 	if amount == 0 {
 		amount = sale.Amount

@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api/walletapi"
 	"kestrel.example/kestrel/money"
@@ -96,5 +100,25 @@ func TestServeThatEndsLateLeavesItsSuccessorsSocket(t *testing.T) {
 	<-ended
 	if _, err := os.Lstat(socket); err != nil {
 		t.Error(err)
+	}
+}
+
+// A program of 1bac1a95 ignores an unknown field in protobuf, and refuses one in JSON.
+func TestAListIsNotGivenUpThroughAProgramThatWouldPayIt(t *testing.T) {
+	earlier := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-Type") != "application/json" {
+			t.Error("it would pay the list")
+		}
+		connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeInvalidArgument, errors.New(`unknown field "giveUp"`)))
+	}))
+	defer earlier.Close()
+	transport := earlier.Client().Transport.(*http.Transport)
+	transport.TLSClientConfig.ServerName = "example.com"
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("tcp", earlier.Listener.Addr().String())
+	}
+	w := remoteWallet{remote: &Remote{client: earlier.Client()}}
+	if _, err := w.PayList(t.Context(), nil, nil, WithKey("k"), GiveUp()); !errors.Is(err, ErrMaybePaid) || errors.Is(err, ErrPending) {
+		t.Errorf("it gives %v", err)
 	}
 }

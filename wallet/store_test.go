@@ -76,8 +76,8 @@ func TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead(t *testing.T) {
 		}
 	}
 	for _, private := range [][]byte{receipts[0].Coin.Payment[:], []byte("grandmother")} {
-		if !bytes.Contains(file, private) || bytes.Contains(mirror, private) {
-			t.Errorf("%q should be in the file, and hidden in the mirror", private)
+		if bytes.Contains(file, private) || bytes.Contains(mirror, private) {
+			t.Errorf("%q should be hidden in the file and in the mirror", private)
 		}
 	}
 	for _, guess := range []string{"", "open barley"} {

@@ -73,3 +73,19 @@ func TestAPendingOrderEndsAsItDidThoughASuccessorIsExpected(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoidOrderThatARestoreOpensAgainIsListedSoAndStaysRejectedUnderItsKey(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	restored := backupOf(l)
+	first, second := signed(must(w.PrepareMint(ctx, l, stranger, 1, time.Hour))), signed(must(w.PrepareMint(ctx, l, stranger, 2, time.Hour)))
+	must(w.Submit(ctx, l, first))
+	must(w.Submit(ctx, l, second, wages))
+	must(w.Orders(ctx, l))
+	recheck(t, w, restored)
+	if book := must(w.Orders(ctx, restored)); len(book) != 1 || book[0].State != wallet.OrderOpen {
+		t.Errorf("the book has %+v", book)
+	}
+	if p := must(w.Submit(ctx, restored, second, wages)); p.Result.Confirmed() {
+		t.Error("a key that was rejected has minted")
+	}
+}

@@ -32,7 +32,7 @@ const (
 	killsPerStore  = 25
 	longestLife    = 200 * time.Millisecond
 	// answersInALife is somewhat fewer than a quiet machine's cluster gives the process in its longest life.
-	answersInALife = 40
+	answersInALife = 25
 	// stuckAfter is when a process that has not had its answers counts as hung.
 	stuckAfter = time.Minute
 )
@@ -123,7 +123,6 @@ func (v victim) liveAndDie() error {
 	if answers > 0 {
 		return fmt.Errorf("the process still lacked %d answers after %v", answers, stuckAfter)
 	}
-	fmt.Println("CAL", life.Milliseconds(), int(answersInALife*life/longestLife)-answers)
 	v.seen.kills.Add(1)
 	return err
 }

@@ -1,0 +1,66 @@
+package wallet_test
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
+	"kestrel.example/kestrel/wallet"
+)
+
+func TestAnOldCopyThatLacksASaleDoesNotCallItsRefundUnpaid(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	snapshot := w.snapshot(t)
+	must(w.Receive(ctx, l, l.give(must(w.NewRequest("tea", 9, time.Now().Add(time.Hour))).To, 1, 9)[0]))
+	must(w.RefundSale(ctx, l, "tea", 5, stranger, wages))
+	old := snapshot()
+	for _, c := range []wallet.Cluster{ledgerAway{l}, l} {
+		wantErrorIs(t, errorOf(old.RefundSale(ctx, c, "tea", 5, stranger, wages)), wallet.ErrMaybePaid)
+	}
+}
+
+func TestCancellingAnOldCopysSecondTryDoesNotCallItsKeyUnpaid(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	path := putBackAfterPaying(t, l)
+	onAnotherMachine()
+	w := open(t, path)
+	second, _ := w.Pay(ctx, ledgerAway{l}, stranger, 5, wallet.WithKey("k"))
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+	check(w.Accept())
+	wantErrorIs(t, errorOf(w.Cancel(ctx, l, second.SavedAs)), wallet.ErrMaybePaid)
+}
+
+func TestAnOldCopysServiceCallsNoLostOwnersKeyOrHalfKnownListUnpaid(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
+	l.before = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(5), wallet.WithKey("list"))), wallet.ErrPending)
+	l.before, l.elapsed = nil, time.Hour
+	snapshot := w.snapshot(t)
+	check(w.Resume(ctx, l))
+	must(w.PayList(ctx, l, linesOf(5), wallet.WithKey("list")))
+	old := snapshot()
+	want := func(code, name, body string) {
+		call, answer := httptest.NewRequest("POST", "/"+walletapiconnect.WalletServiceName+"/"+name, strings.NewReader(body)), httptest.NewRecorder()
+		call.Header.Set("Content-Type", "application/json")
+		if old.store.Handler(l, wallet.ServiceOptions{}).ServeHTTP(answer, call); !strings.Contains(answer.Body.String(), code) {
+			t.Errorf("%s %s gives %s", name, body, answer.Body)
+		}
+	}
+	pay := func(made time.Duration) string {
+		return fmt.Sprintf(`{"owner": "carl", "key": "k", "keyMade": %q, "to": %q, "amount": 1}`, time.Now().Add(made).Format(time.RFC3339), stranger)
+	}
+	for range 2 {
+		want("data_loss", "GetListProgress", `{"owner": "default", "key": "list"}`)
+		want("data_loss", "GetPayment", `{"owner": "carl", "key": "k"}`)
+		want("data_loss", "Cancel", `{"owner": "carl", "key": "k"}`)
+		want("data_loss", "Pay", pay(0))
+		want("not_found", "GetOwner", `{"owner": "carl"}`)
+		old.Check(ctx, l)
+		check(old.Accept())
+	}
+	want("not_found", "Pay", pay(2*time.Hour))
+}
