@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 // When a whole machine is put back, nothing on it shows that. So a store that is no trial counts its changes at the cluster, in [marks].
 //
-//   - After it saves what must not happen twice, and before that takes effect, it saves the number of a new mark, and sends the mark.
+//   - After it saves what must not happen twice, and before it reports that, it saves the number of a new mark, and sends the mark.
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
 //
@@ -165,7 +166,7 @@ func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 // lookFirst is for a call that is about to take a row's absence for a fact. Only the store's first look must
 // succeed. Later ones find a copy that runs beside this one, or a machine that was put back with its memory.
 func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
-	if s.fence.checked.Load() && s.fence.looks.Allow() {
+	if s.fence.checked.Load() && len(s.fence.turn) == 0 && s.fence.looks.Allow() { // a mark that is under way has just looked
 		ctx, cancel := briefly(ctx, thoroughPatience)
 		defer cancel()
 		asked := time.Now()
@@ -295,21 +296,33 @@ func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 }
 
 // markChange follows the commit of what must not happen twice. A stale wallet does no such thing, and must not make the latest copy stale.
-func (w *Wallet) markChange(ctx context.Context, c Cluster) {
+//
+// In a quiet store it returns once the mark is left. While others' marks are under way, waiting would double a payment's
+// time, and pass two seconds in a failover. It then returns at once, and the caller must wait before it reports the change.
+func (w *Wallet) markChange(ctx context.Context, c Cluster) (wait func()) {
 	s, f := w.store, w.store.fence
 	if !s.fenced || w.view(account.mayPay) != nil {
-		return
+		return func() {}
 	}
 	f.cluster.Store(new(c))
 	change := f.changes.Add(1)
-	if s.awaitMark(ctx, c, change); f.marked.Load() < change && !f.row.Load().Owed {
-		s.changeFence(func(row *fenceRow) { row.Owed = true })
+	quiet := change == f.marked.Load()+1
+	thorough := (quiet || f.hasMissedWithin(thoroughInterval) && len(f.turn) == 0) && f.thorough.Allow()
+	var marking sync.WaitGroup
+	marking.Go(func() {
+		if s.awaitMark(ctx, c, change, thorough); f.marked.Load() < change && !f.row.Load().Owed {
+			s.changeFence(func(row *fenceRow) { row.Owed = true })
+		}
+	})
+	if quiet {
+		marking.Wait()
 	}
+	return marking.Wait
 }
 
 // awaitMark waits for a mark that follows a change, and sends it unless another call does. While marks are failing, only a thorough one is awaited.
-func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64) {
-	f, thorough, patience := s.fence, s.fence.thorough.Allow(), quickPatience
+func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64, thorough bool) {
+	f, patience := s.fence, quickPatience
 	if thorough {
 		patience = thoroughPatience
 	}

@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -215,6 +216,26 @@ func TestCallsThatWaitTogetherShareAMark(t *testing.T) {
 		}
 		if calls.Wait(); len(l.outcomes)-sent > 4 || time.Since(began) > 400*time.Millisecond {
 			t.Errorf("they took %d payments, and %v", len(l.outcomes)-sent, time.Since(began))
+		}
+	})
+}
+
+// The first calls of a busy store used to queue for a mark each, and then to send their payments.
+func TestMarksDoNotHoldUpABusyStoresPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.receiveAll(t, l, l.give(w.Address(), 60, 1))
+		w = w.snapshot(t)()
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for i := range 60 {
+			time.Sleep(30 * time.Millisecond)
+			calls.Go(func() {
+				began := time.Now()
+				if must(w.Pay(t.Context(), ledgerAfar{l}, stranger, 1, wallet.WithKey(fmt.Sprint(i)))); time.Since(began) > 400*time.Millisecond {
+					t.Errorf("payment %d took %v", i, time.Since(began))
+				}
+			})
 		}
 	})
 }

@@ -31,3 +31,13 @@ func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {
 		t.Error("it is listed as owed")
 	}
 }
+
+// A sale does not wait for a shard that its coin does not need.
+func TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	l.before = away
+	must(w.Receive(t.Context(), l, sale))
+	l.before = nil
+	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+}

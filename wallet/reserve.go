@@ -121,7 +121,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		return nil
 	})
 	if err == nil {
-		w.markChange(ctx, c)
+		w.markChange(ctx, c)()
 	}
 	if err == nil && row.Doubtful {
 		err = mark(errors.New("the money is reserved, but the wallet has lost some of its history, and may have taken this token before: look in your own records"), ErrDoubtful)
