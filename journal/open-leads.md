@@ -29,10 +29,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Clients
 
-- After a restore, a phone's coin that was spent elsewhere may be called lost.
 - `AWS_SESSION_TOKEN` is read only once.
-- A reclaim 43 days after its capture asks about 50,000 coins, which may outlast the service's 30 s at the default limit.
-- `pay-list`'s early checks exit with 1, even on the repeat of a paid list. `receive` does if its output fails, though it has kept the coin.
 
 ## Fixes that nobody has attacked in their last form
 

@@ -1,6 +1,6 @@
 # Marks: how a wallet learns that its whole machine has gone back
 
-2027-01-09. Current.
+2027-01-09. Current, as changed by [the last section](#a-mark-for-every-change).
 
 **Problem.** A store, its mirror and its note agree with each other when they are put back together. On a real cluster such a wallet paid a key again, took a receipt again, and
 honoured a revoked token ([1000](bugs/1000-machine-is-put-back.md), [1001](bugs/1001-revoked-token-returns.md)). Only the cluster can know better, and it remembers two things: unspent coins, and outcomes.
@@ -49,3 +49,22 @@ With one number for all time, a mark that expired unsent, or that a restore lost
 - Marks show as rejected payments in the operator's metrics.
 - The new row moved the store's pages, and a test of salvage then showed [an older loss](bugs/1015-one-page-loses-change.md).
 - The store has one new row. No node changes, and no level is needed.
+
+## A mark for every change
+
+The 30 s between a busy store's marks were a known way to sell twice, so we went on to the fourth option above. Marks also became [twins](bugs/1420-fresh-wallet-needs-every-coordinator.md), and a store that has lost history sends them even with no mirror.
+
+We ran `BenchmarkService` twice for each design, at 300 payments a second over the reference network, with everything on three cores of a busy host. These are of the 4,500 or so payments that needed no other's change.
+
+| design | median | as two sites vanish: p99 | most | over 2 s |
+|---|---|---|---|---|
+| 16 marks, and then one in 30 s | 0.43, 0.42 s | 1.4, 1.6 s | 5.4, 5.4 s | 14, 14 |
+| Every payment waits for its mark, and is then sent (commit 9f54a700). | 0.87, 0.87 s | 2.0, 2.2 s | 3.0, 2.3 s | 25, 140 |
+| **A busy store sends a payment beside its mark, and reports it after both.** | 0.60, 0.67 s | 1.6, 1.3 s | 1.8, 1.4 s | 0, 0 |
+
+The second is the safest, but breaks the promise of two seconds. The third leaves a fraction of a second in which a payment has left and its mark has not. Sales always wait.
+In one of its two runs with no fault, 34 payments took up to 2.1 s.
+
+- **Cost.** A busy store sends a few marks a second, whatever its rate. A merchant with a store of its own sends one for each sale. If all 300,000 did, the cluster would carry three times its payments and its history. Owners in a bank's store add almost nothing.
+- **One site's word** serves for a mark, but for 16 at will and then one in 30 s. Asking two would nearly double a busy store's wait.
+- **While marks fail,** calls stop waiting for them, and `Maintain` tries each second. Refusing the sale instead would let any one shard stop every sale.

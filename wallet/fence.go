@@ -41,8 +41,9 @@ const (
 
 // fenceRow is the row of fenceTable.
 type fenceRow struct {
-	// Next is the first mark of which the store knows nothing. In a new store it has the time of day.
+	// Next is the first mark of which the store knows nothing. Until it has one, Made may say when the store was made, in Unix seconds.
 	Next markPlace `json:"next"`
+	Made int64     `json:"made,omitempty"`
 	// Revoked has the hash of each revoked token for which the cluster has no mark yet.
 	Revoked [][]byte `json:"revoked,omitempty"`
 	// Owed says that some change has no mark after it.
@@ -222,7 +223,7 @@ func (s *Store) maySend(ctx context.Context, c Cluster, p money.Payment) error {
 // look needs the turn. It saves its progress, since a long one may take several calls under a rate limit.
 func (s *Store) look(ctx context.Context, c Cluster) error {
 	m, began := s.marksAt(c), time.Now()
-	for from := m.lookFrom(s.fence.row.Load().Next); ; {
+	for from := m.lookFrom(s.fence.row.Load()); ; {
 		seen, err := m.search(ctx, from)
 		if err != nil {
 			return err
@@ -241,19 +242,20 @@ func (s *Store) look(ctx context.Context, c Cluster) error {
 	}
 }
 
-// lookFrom returns where a look begins, given [fenceRow.Next].
-func (m marks) lookFrom(next markPlace) markPlace {
-	now := clusterTime(m.info).Unix()
-	if next.Expiry == 0 {
-		next.Expiry = min(m.lastLine, now) - clockErrorSteps*m.step()
+// lookFrom returns where a look begins. A store that knows of no mark goes by its own clock, which may have been fast.
+func (m marks) lookFrom(row *fenceRow) markPlace {
+	now, from := clusterTime(m.info).Unix(), row.Next
+	switch {
+	case from.Expiry != 0:
+	case row.Made != 0 && row.Made <= now+m.step():
+		from.Expiry = m.roundUp(min(row.Made, now))
+	default:
+		from.Expiry = m.roundUp(min(max(row.Made, m.lastLine), now) - clockErrorSteps*m.step())
 	}
-	switch earliest := now - maxLookSteps*m.step(); {
-	case next.Expiry < earliest:
+	if earliest := now - maxLookSteps*m.step(); from.Expiry < earliest {
 		return markPlace{Expiry: m.roundUp(earliest)}
-	case next.Number == 0: // it may be from a clock that was fast
-		return markPlace{Expiry: m.roundUp(min(next.Expiry, now))}
 	}
-	return next
+	return from
 }
 
 // record saves what a look has shown, in one commit.
@@ -401,9 +403,14 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 
 // leaveNextMark needs the turn.
 func (s *Store) leaveNextMark(ctx context.Context, m marks, thorough bool) error {
-	at := m.lookFrom(s.fence.row.Load().Next)
+	at := m.lookFrom(s.fence.row.Load())
 	if expiry := m.expiry(); at.Expiry < expiry {
 		at = markPlace{Expiry: expiry}
+	}
+	if at.Number == 0 {
+		if err := m.checkNotEarly(ctx, at.Expiry); err != nil {
+			return err
+		}
 	}
 	var revoked [][]byte
 	next := markPlace{at.Expiry, at.Number + 1}

@@ -380,8 +380,8 @@ func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
 		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}, {first, l}} {
 			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
 			w = w.snapshot(t)()
-			if must(w.Receive(ctx, at[0], sale)); time.Since(began) > 2*time.Second {
-				t.Errorf("a sale took %v", time.Since(began))
+			if _, err := w.Receive(ctx, at[0], sale); err != nil || time.Since(began) > 2*time.Second {
+				t.Fatalf("a sale took %v: %v", time.Since(began), err)
 			}
 			wantErrorIs(t, errorOf(old().Receive(ctx, at[1], sale)), wallet.ErrDoubtful)
 		}
@@ -447,4 +447,25 @@ func TestACopyFromBeforeTheUpgradeLooksBackToItsLastLine(t *testing.T) {
 	must(w.snapshot(t)().Receive(t.Context(), l, sale))
 	l.elapsed = 30 * time.Hour
 	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+}
+
+// The client takes a few seconds to follow a step of its host's clock.
+func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
+	for _, behind := range []time.Duration{-2 * time.Hour, -20 * time.Hour, 2 * time.Hour} {
+		for _, sells := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l, ctx, w := newLedger(), t.Context(), mirrored(t)
+				sales := l.give(w.Address(), 3, 7)
+				must(w.Receive(ctx, l, sales[0]))
+				time.Sleep(max(behind, 0))
+				check(w.Check(ctx, l))
+				if check(w.Check(ctx, steppedClock{l, behind})); sells {
+					must(w.Receive(ctx, steppedClock{l, behind}, sales[1]))
+				}
+				old := w.snapshot(t)
+				wantErrorIs(t, errorOf(w.Receive(ctx, l, sales[2])), nil)
+				wantErrorIs(t, errorOf(old().Receive(ctx, l, sales[2])), wallet.ErrDoubtful)
+			})
+		}
+	}
 }

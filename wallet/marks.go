@@ -217,10 +217,26 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 		found, err = m.ask(ctx, numberedFrom(seen.next, atOnce)...)
 		seen.next.Number, more = seen.next.Number+uint64(countMarked(found)), countMarked(found) == atOnce
 	}
-	// The next stretch overlaps this one by more than a window, in which marks may yet arrive. Moving on costs a commit, which a short stretch is not worth.
+	// Only the cluster knows what has expired, since this host's clock may just have stepped. The next stretch
+	// overlaps this one by more than a window, in which marks may yet arrive. Moving on costs a commit, which a short stretch is not worth.
 	const overlap = 8
-	if len(asked) > 3*overlap && asked[len(asked)-overlap].Expiry > seen.next.Expiry {
-		seen.next = asked[len(asked)-overlap]
+	passed := len(reasons)
+	for passed > 0 && reasons[passed-1] == api.Reason_REASON_UNDECIDED {
+		passed--
 	}
+	if passed > 3*overlap && asked[passed-overlap].Expiry > seen.next.Expiry {
+		seen.next = asked[passed-overlap]
+	}
+	seen.isLast = seen.isLast || passed < len(asked)-overlap
 	return seen, err
+}
+
+// checkNotEarly fails if the cluster's time is far from admitting an expiry. A store that saved such a mark's number could leave no other until then.
+func (m marks) checkNotEarly(ctx context.Context, expiry int64) error {
+	const trailSeconds = 10 // by which the agreed time may follow the clocks
+	reasons, err := m.ask(ctx, markName{"never sent", expiry - 2*m.step() - trailSeconds})
+	if err == nil && reasons[0] == api.Reason_REASON_UNDECIDED {
+		return errors.New("the wallet's mark must wait, since this host's clock has run ahead of the cluster's")
+	}
+	return err
 }

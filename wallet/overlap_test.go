@@ -77,6 +77,7 @@ func (o *overlap) goBack() {
 	} else {
 		old = open(o.t, copyOf(o.t, pick(o.story, o.copies)))
 	}
+	old.store.SendNoMarks()
 	if !errors.Is(old.Check(o.t.Context(), o.ledger), wallet.ErrStale) {
 		return
 	}

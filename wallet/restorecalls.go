@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -24,7 +25,7 @@ func (h handler) claims(_ context.Context, in *walletapi.ClaimsRequest) (*wallet
 		return nil, err
 	}
 	claims, next, err := h.store.Claims(in.Since.AsTime(), in.Cursor)
-	return &walletapi.ClaimsResponse{Next: next, MayLack: mayLack, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
+	return &walletapi.ClaimsResponse{Next: next, MayLack: &mayLack, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
 		return &walletapi.Claim{Payment: c.Payment, Unanswered: c.Unanswered}
 	})}, err
 }
@@ -40,7 +41,15 @@ func (r *Remote) Claims(since time.Time, cursor string) (claims []client.Claim, 
 // MayLackClaims is [Store.MayLackClaims].
 func (r *Remote) MayLackClaims(since time.Time) (bool, error) {
 	out, err := get[walletapi.ClaimsResponse](r, "Claims", &walletapi.ClaimsRequest{Since: timestamppb.New(since)})
-	return out.GetMayLack(), err
+	if err != nil || out.MayLack != nil {
+		return out.GetMayLack(), err
+	}
+	// An earlier release does not say, but doubts an unknown key if it has ever lost history.
+	_, err = get[walletapi.GetPaymentResponse](r, "GetPayment", &walletapi.GetPaymentRequest{Owner: DefaultOwner, Key: rand.Text()})
+	if doubts := errors.Is(err, ErrMaybePaid); doubts || errors.Is(err, errNotFound) {
+		return doubts, nil
+	}
+	return false, err
 }
 
 func (h handler) recheck(ctx context.Context, in *walletapi.RecheckRequest) (*walletapi.RecheckResponse, error) {

@@ -14,15 +14,15 @@ Everything that could show an old copy was on the machine that went back.
 
 The store leaves [marks](../wallet-marks.md) at the cluster, and looks for a later copy's before it acts. That entry has what is left, and why:
 
-- a busy store that is copied and then lost between two marks, which are 30 s apart;
+- a store that is lost while a mark is owed, as when that needs a shard that is away;
 - a last mark that is over 35 days old, pruned, or lost in a restore of the cluster;
 - a later copy that sent no mark, since it had no mirror or was of an earlier release;
-- a command that only reads, such as `refunds`, before any that asks the cluster.
+- a Go call that has no cluster, such as `Refunds`, before any that asks the cluster.
 
 ## Tests
 
 `TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain`, `TestTwoMirrorsOnTwoMachinesDoNotBothSell`, and the rest of `wallet/fence_test.go`.
-`TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice` and `TestAnOldCopyListsNoPaidRefundAsOwed` show what is left, and fail.
+`TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice` and `TestAnOldCopyListsNoPaidRefundAsOwed` show what is left, and fail.
 
 ## Cost
 
@@ -43,3 +43,9 @@ A second tester showed four faults on a real cluster, which are mended:
 
 With a window of 2 s and a limit of 5 a second, that tester's script still sells twice: no look ends, so no mark is sent. By our sums, looks alone need that whole limit at that window, and a 150th of it at the default.
 Giving the background mark 30 s did not mend it. The tester also measured the cost when a coordinator is away, which the entry on marks has.
+
+## A second fix
+
+A busy store sent a mark only every 30 s. Now [every change has one](../wallet-marks.md#a-mark-for-every-change) before it is reported (`TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice`).
+The command `refunds` looks for marks before it calls one owed (`TestAShopsCommandsSayWhatIsTrueAfterMishaps`). With no cluster, an old copy has the same bytes as a store that was only closed, so no listing can tell them apart.
+Calling all of them doubtful would be worse: that tells the merchant to pay the address, and the refund would later be listed as owed. `PayRefund` always looks.

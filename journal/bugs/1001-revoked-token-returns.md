@@ -28,3 +28,8 @@ A service that starts in an outage answers 503 to calls that change anything, un
 A second reader saw that `Claims`, which is promised to need no cluster, was refused too. Calls that only read now go ahead, so a revoked token can read an old copy until its look has ended. That let an old copy give 404 for a paid key, so an unknown key still waits for the look.
 `TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims` shows it.
 `TestARevokedTokenCannotReadAnOldCopyInAnOutage` shows what is left, and fails.
+
+## A second fix
+
+`wallet revoke` now tells the cluster itself, if it can (`TestAShopsCommandsSayWhatIsTrueAfterMishaps`). Reads no longer go ahead while the cluster is answering a long look (`TestNoTokenReadsWhileTheClusterIsStillTellingOfRevocations`).
+In an outage, the old copy has the same bytes as a store whose token is good, and that must give its claims. So the failing test has no fix.

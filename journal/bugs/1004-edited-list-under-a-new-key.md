@@ -26,3 +26,8 @@ A program cannot have two lists unfinished that are mostly the same, such as two
 ## Attack
 
 Nobody has attacked the fix yet.
+
+## A second fix
+
+Lists are also compared if they have most of their addresses in common, as when the amounts were corrected (`TestAnUnfinishedListIsKnownThoughMostOfItsAmountsAreCorrected`).
+What is left has no fix. `TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain`, which fails, makes the same calls as a program that pays another list with one line in common, and a new key is documented to pay that.

@@ -1,6 +1,6 @@
 # 1010. A wallet shows things without its passphrase
 
-Mended in part. 2027-01-09. Listed as K55, by a review of the known issues.
+Mended. 2027-01-09. Listed as K55, by a review of the known issues.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ Only a change of passphrase had the check of [286](286-a-passphrase-beside-the-o
 
 ## Fix
 
-Every new store that gets a passphrase has that check. The rows' keys are as they were: hashing them needs a new version of the store, and a salvage reads owners' names from them. That has not been tried.
+Every new store that gets a passphrase has that check. It also [hides its rows' keys](../hidden-keys.md). An older store does once its passphrase is changed.
 
 ## Tests
 
-`TestARestoreSetsNoPassphraseWhileThePhraseLiesOpen`. `TestAStoreHidesItsOwnersNames` shows what is left, and fails.
+`TestARestoreSetsNoPassphraseWhileThePhraseLiesOpen`. `TestAStoreHidesItsOwnersNames`, and the rest of both files named `hidden_test.go`.
 
 ## Cost
 

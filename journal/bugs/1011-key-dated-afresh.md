@@ -1,6 +1,6 @@
 # 1011. A forgotten key that is dated afresh pays again
 
-Open. 2027-01-09. Listed as K16, by a review of the known issues.
+Mended in part. 2027-01-09. Listed as K16, by a review of the known issues.
 
 ## How it shows
 
@@ -18,3 +18,8 @@ Each new key would also need a question for every step of the lost time, for eve
 ## Tests
 
 `TestAForgottenKeyThatIsDatedAfreshPaysNoMore` fails.
+
+## The part that is mended
+
+A caller that dates each repeat afresh usually repeats all the time. The wallet now remembers every key that it refuses while it is stale, or within 30 s of `accept`, and never pays it
+(`TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew`). That costs a row for each. What is left is a key whose first repeat comes later.

@@ -21,3 +21,8 @@ The wallet keeps each receipt's digest, and asks about its payment.
 ## Cost
 
 76 bytes for each coin received. Coins that an earlier release took are judged as before, which matters only if a restore loses the minutes of the upgrade.
+
+## A second fix
+
+A coin that an earlier release took has no digest, and a payment's id does not give one, so the cluster cannot be asked. If another copy or a phone may have spent it, `recheck` now calls it doubtful,
+and it first looks for marks (`TestRecheckOnlyDoubtsASaleOfAnEarlierReleaseThatALaterCopyMayHaveSpent`). Its request is still marked as unpaid.

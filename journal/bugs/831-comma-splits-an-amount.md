@@ -28,3 +28,7 @@ One case is left. If every line has one cell for each heading, and the next colu
 
 A tester got nine more lists past our first form. One number among the references excused every line, and an amount with a currency, a space or odd groups was not taken for one.
 Now only a column of like numbers excuses a line, and a line that is longer than another is refused if any short number follows its amount. The test is `TestNoOtherLineAndNoSpellingExcusesASplitAmount`.
+
+## What is left
+
+`TestAmountsThatAreSplitInEveryLineAreRefused` shows the last case, and fails. `TestSoundListsThatResembleSlipsAreRead` requires the same bytes to be paid, so no reader can pass both.

@@ -29,3 +29,8 @@ The cluster still confirms such a payment from any other client, since what is v
 ## Attack
 
 After three successions, a second tester's 18 payments, reservations and lists to those issuers were all refused.
+
+## A second fix
+
+A store now saves the longest lineage that it has been told, so an outage does not make it forget (`TestAFormerIssuerIsNotPaidWhileTheClusterCannotTellTheLineage`).
+One that was never told has only the address, which is like any other.

@@ -26,3 +26,8 @@ One more small file. Like the other note, it helps only where the cache director
 
 A second tester found no wallet that was falsely stale. The old mirror still sells twice if the store that stood in for it had `--no-mirror` or another cache directory, or was accepted by an earlier release.
 [Marks](1000-machine-is-put-back.md) have since mended that for another cache directory, and for an earlier release's store once it has sold or paid under this one. A store with no mirror sends none.
+
+## A second fix
+
+A store that has lost history, as any stand-in has, now sends marks even with no mirror (`TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale`).
+A stand-in of an earlier release cannot be found: its sales changed nothing at the cluster, or in any file that the returning mirror knows of.

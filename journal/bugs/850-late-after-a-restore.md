@@ -28,3 +28,9 @@ During a lead, a payment that is late by a tenth of a window may count as in tim
 ## Attack
 
 A second tester only read it.
+
+## A second fix
+
+A store now saves when the lead is due to end, at any call that reaches the cluster, and judges later receipts by that (`TestAPayeeThatHasHeardOfALeadCallsNoPromptPaymentLate`).
+After a restore, `recheck` is such a call. The failing test is now of a payee that makes none during the lead, to whom the receipt is the same as one for a late payment.
+The cost is that a request which expired before the lead ended may count a payment as in time that is late by the lead and a window.

@@ -20,7 +20,8 @@ import (
 // rejecting is a cluster that has no coins, and remembers what it has been sent.
 type rejecting struct {
 	obliging
-	sent sync.Map
+	sent  sync.Map
+	later time.Duration // than this host's clock
 }
 
 func (r *rejecting) Submit(_ context.Context, raw []byte) (client.Result, error) {
@@ -33,6 +34,8 @@ func (r *rejecting) Outcomes(_ context.Context, refs ...money.Ref) (results []cl
 		reason := api.Reason_REASON_UNDECIDED
 		if _, sent := r.sent.Load(ref); sent {
 			reason = api.Reason_REASON_INPUT_ABSENT
+		} else if ref.Expiry < time.Now().Add(r.later).Unix() {
+			reason = api.Reason_REASON_EXPIRED
 		}
 		results = append(results, client.Result{Reason: reason})
 	}
@@ -112,14 +115,14 @@ func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
 	}
 }
 
-// stinting is a cluster, a month on, that answers only the first stretch of a look.
+// stinting is a cluster that answers only the first stretch of a look.
 type stinting struct {
 	rejecting
 	asked atomic.Bool
 }
 
 func (s *stinting) Info() client.Info {
-	return client.Info{AdmissionWindow: 5 * time.Minute, ClockOffset: 30 * 24 * time.Hour}
+	return client.Info{AdmissionWindow: 5 * time.Minute, ClockOffset: s.later}
 }
 
 func (s *stinting) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
@@ -130,7 +133,7 @@ func (s *stinting) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Re
 }
 
 func TestNoTokenReadsWhileTheClusterIsStillTellingOfRevocations(t *testing.T) {
-	if status, said := startAfresh(t, new(stinting)).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
+	if status, said := startAfresh(t, &stinting{rejecting: rejecting{later: 30 * 24 * time.Hour}}).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
 		t.Errorf("it got %d: %s", status, said)
 	}
 }

@@ -1,0 +1,27 @@
+# 1431. A step of the host's clock makes a store stale, or ends its marks
+
+Mended. 2027-01-09. An outside test of the clients found it.
+
+## How it showed
+
+A slow clock was put right by two hours. After a look in the next seconds, the store took its own marks for a later copy's. After a sale in those seconds, it left no mark for two hours.
+
+## Cause
+
+Until the client follows the step, the wallet's idea of the cluster's time is wrong, and it saved places that followed from that.
+
+## Fix
+
+A look moves on only past expiries that the cluster has decided, and never goes back. Before the first mark at an expiry, the store asks the cluster whether that time is near.
+
+## Tests
+
+`TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale`.
+
+## Cost
+
+One more question in each half window that has a mark. A payment that is made in those seconds still gets an expiry that is far ahead, and waits until then unless it is cancelled.
+
+## Attack
+
+Nobody has attacked the fix yet.
