@@ -3,17 +3,23 @@ package wallet_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
+
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // putBackAfterPaying returns a closed wallet whose files are both from before it paid a stranger 5 under the key "k".
@@ -180,15 +186,74 @@ func TestAMarkThatWasLostHidesNoLaterOne(t *testing.T) {
 	})
 }
 
-func TestABusyStoreSendsFewMarksAndLeavesNoneOwing(t *testing.T) {
+func TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLedger()
+		w := mirrored(t)
+		w.keepBusy(t, l)
+		old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+		must(w.Receive(t.Context(), l, sale))
+		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	})
+}
+
+// A ledgerAfar takes a while over each payment.
+type ledgerAfar struct{ *ledger }
+
+func (l ledgerAfar) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	time.Sleep(200 * time.Millisecond)
+	return l.ledger.Submit(ctx, raw)
+}
+
+func TestCallsThatWaitTogetherShareAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		sales, sent, began := l.give(w.Address(), 100, 1), len(l.outcomes), time.Now()
+		var calls sync.WaitGroup
+		for _, sale := range sales {
+			calls.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, sale)) })
+		}
+		if calls.Wait(); len(l.outcomes)-sent > 4 || time.Since(began) > 400*time.Millisecond {
+			t.Errorf("they took %d payments, and %v", len(l.outcomes)-sent, time.Since(began))
+		}
+	})
+}
+
+// The first calls of a busy store used to queue for a mark each, and then to send their payments.
+func TestMarksDoNotHoldUpABusyStoresPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.receiveAll(t, l, l.give(w.Address(), 60, 1))
+		w = w.snapshot(t)()
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for i := range 60 {
+			time.Sleep(30 * time.Millisecond)
+			calls.Go(func() {
+				began := time.Now()
+				if must(w.Pay(t.Context(), ledgerAfar{l}, stranger, 1, wallet.WithKey(fmt.Sprint(i)))); time.Since(began) > 400*time.Millisecond {
+					t.Errorf("payment %d took %v", i, time.Since(began))
+				}
+			})
+		}
+	})
+}
+
+// keepBusyUnmarked leaves a mark owing.
+func (w testWallet) keepBusyUnmarked(t *testing.T, l *ledger) {
+	l.before = away
+	w.keepBusy(t, l)
+	l.before = nil
+}
+
+func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
 	for _, closes := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			l, w := newLedger(), mirrored(t)
 			w.keepBusy(t, l)
-			old, sent := w.snapshot(t), len(l.outcomes)
-			if w.keepBusy(t, l); len(l.outcomes) > sent {
-				t.Errorf("it has sent %d marks after its first %d", len(l.outcomes)-sent, sent)
-			}
+			old := w.snapshot(t)
+			w.keepBusyUnmarked(t, l)
 			ctx, stop := context.WithCancel(t.Context())
 			defer synctest.Wait()
 			defer stop()
@@ -208,8 +273,12 @@ func TestMarksKeepTheirBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
 		w.receiveAll(t, l, l.give(w.Address(), 1, 7))
-		if first := slices.Collect(maps.Keys(l.outcomes))[0]; first.ID(network).String() != "e656e6f2adec57e72eb122ceabe7e9bdd5da509ffb67faa94f14a8a6b3ccd526" {
-			t.Errorf("the first mark is %s", first.ID(network))
+		var ids []string
+		for ref := range l.outcomes {
+			ids = append(ids, ref.ID(network).String())
+		}
+		if slices.Sort(ids); !slices.Equal(ids, []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7"}) {
+			t.Errorf("the first mark is %s", ids)
 		}
 	})
 }
@@ -237,7 +306,7 @@ func TestAMarkThatIsOwedIsSentAfterACrash(t *testing.T) {
 		l, w := newLedger(), mirrored(t)
 		w.keepBusy(t, l)
 		old := w.snapshot(t)
-		w.keepBusy(t, l)
+		w.keepBusyUnmarked(t, l)
 		w.snapshot(t)().maintainFor(t, l, time.Second)
 		wantErrorIs(t, old().Check(t.Context(), l), wallet.ErrStale)
 	})
@@ -273,4 +342,130 @@ func TestAnOldCopyThatHasNotLookedCallsNoKeyUnpaid(t *testing.T) {
 	wantErrorIs(t, errorOf(old.Pay(ctx, ledgerAway{l}, stranger, 50, wallet.WithKey("k"))), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(old.PayList(ctx, ledgerAway{l}, linesOf(5), wages, wallet.GiveUp())), wallet.ErrMaybePaid)
 	wantErrorIs(t, errorOf(old.PayList(ctx, l, linesOf(5), wages, wallet.DryRun())), wallet.ErrStale)
+}
+
+// A ledgerInPart lacks a majority in the coordinators of some sites.
+type ledgerInPart struct {
+	*ledger
+	away []int
+}
+
+func (l ledgerInPart) lacks(ref money.Ref) bool {
+	return slices.Contains(l.away, ref.ID(network).Site())
+}
+
+func (l ledgerInPart) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	if l.lacks(must(new(money.Payment).Decode(raw))) {
+		<-ctx.Done()
+		return client.Result{}, ctx.Err()
+	}
+	return l.ledger.Submit(ctx, raw)
+}
+
+func (l ledgerInPart) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	results, err := l.ledger.Outcomes(ctx, refs...)
+	for i, ref := range refs {
+		if l.lacks(ref) {
+			results[i].Reason = api.Reason_REASON_UNAVAILABLE
+		}
+	}
+	return results, err
+}
+
+// Each sale is made by a store that has just been opened, and shown again to a copy from just before it.
+func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		first, second := ledgerInPart{l, []int{0, 1, 2}}, ledgerInPart{l, []int{2, 3, 4}}
+		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}, {first, l}} {
+			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
+			w = w.snapshot(t)()
+			if _, err := w.Receive(ctx, at[0], sale); err != nil || time.Since(began) > 2*time.Second {
+				t.Fatalf("a sale took %v: %v", time.Since(began), err)
+			}
+			wantErrorIs(t, errorOf(old().Receive(ctx, at[1], sale)), wallet.ErrDoubtful)
+		}
+	})
+}
+
+func TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+	check(w.Close())
+	heir := fromPhrase(t, l)
+	l.elapsed = time.Hour
+	sale := l.give(heir.Address(), 1, 7)[0]
+	must(heir.Receive(ctx, l, sale))
+	wantErrorIs(t, errorOf(open(t, w.path).Receive(ctx, l, sale)), wallet.ErrDoubtful)
+}
+
+func TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := open(t, putBackAfterPaying(t, l))
+	repeat := func() {
+		now := wallet.KeyMadeAt(time.Now().Add(l.elapsed))
+		wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 5, wallet.WithKey("k"), now)), wallet.ErrMaybePaid)
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(5), wages, now)), wallet.ErrMaybePaid)
+		wantErrorIs(t, errorOf(w.PrepareRedeem(ctx, l, 5, time.Hour, wallet.WithKey("r"), now)), wallet.ErrMaybePaid)
+	}
+	repeat()
+	w.Check(ctx, l)
+	check(w.Accept())
+	l.elapsed = time.Hour
+	repeat()
+	must(w.Pay(ctx, l, stranger, 5, wallet.WithKey("new"), wallet.KeyMadeAt(time.Now().Add(l.elapsed))))
+}
+
+func TestACrashBeforeASalesMarkLeavesItOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		sale := l.give(w.Address(), 1, 7)[0]
+		old, crashed := w.snapshot(t), []func() testWallet{}
+		l.before = away
+		kv.Commit = func(tx *bolt.Tx) error {
+			defer func() { crashed = append(crashed, w.snapshot(t)) }()
+			return tx.Commit()
+		}
+		must(w.Receive(t.Context(), l, sale))
+		kv.Commit, l.before = (*bolt.Tx).Commit, nil
+		for _, restart := range crashed {
+			clear(l.outcomes)
+			restart().maintainFor(t, l, time.Second)
+			copied := old()
+			old = copied.snapshot(t)
+			wantErrorIs(t, errorOf(copied.Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+		}
+	})
+}
+
+func TestACopyFromBeforeTheUpgradeLooksBackToItsLastLine(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 7))
+	clear(l.outcomes)
+	check(w.store.ForgetMarks())
+	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	must(w.snapshot(t)().Receive(t.Context(), l, sale))
+	l.elapsed = 30 * time.Hour
+	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+}
+
+// The client takes a few seconds to follow a step of its host's clock.
+func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
+	for _, behind := range []time.Duration{-2 * time.Hour, -20 * time.Hour, 2 * time.Hour} {
+		for _, sells := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l, ctx, w := newLedger(), t.Context(), mirrored(t)
+				sales := l.give(w.Address(), 3, 7)
+				must(w.Receive(ctx, l, sales[0]))
+				time.Sleep(max(behind, 0))
+				check(w.Check(ctx, l))
+				if check(w.Check(ctx, steppedClock{l, behind})); sells {
+					must(w.Receive(ctx, steppedClock{l, behind}, sales[1]))
+				}
+				old := w.snapshot(t)
+				wantErrorIs(t, errorOf(w.Receive(ctx, l, sales[2])), nil)
+				wantErrorIs(t, errorOf(old().Receive(ctx, l, sales[2])), wallet.ErrDoubtful)
+			})
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
 
@@ -252,7 +253,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		defer done()
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
-	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: checkNotSuccessor(payees, c.Info())}
+	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: w.store.checkNotSuccessor(payees, c.Info())}
 	err = w.update(func(a account) error {
 		if err := run.begin(a, c); err != nil || !o.dryRun {
 			return err
@@ -262,7 +263,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
 	} else if err != nil && (!run.knownNew || !w.store.hasLooked() || errors.Is(err, errStopped)) {
-		return results, w.dateIfDoubted(c, maybePaid(err))
+		return results, w.noteDoubted(c, key, maybePaid(err))
 	} else if err != nil {
 		return nil, err
 	}
@@ -399,7 +400,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.history(c.Info()).checkKeyIsNew(r.key, r.options.keyMade), r.checkListIsNew(a))
+		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a))
 	}
 	return use, used, err
 }
@@ -430,11 +431,12 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 	return refusal
 }
 
-// ListProgress returns how many lines of the list with a key are confirmed. A wallet that may have forgotten the list gives [ErrMaybePaid].
+// ListProgress returns how many lines of the list with a key are confirmed. A wallet that may have forgotten some gives [ErrMaybePaid].
 func (w *Wallet) ListProgress(key string) (paid int, _ error) {
 	var forgotten bool
 	payments, err := list(w, func(a account) []saved {
-		forgotten = callerKey{Name: normalName(key)}.isNew(a) && a.mayLackAnything()
+		use, used := a.keyRow(normalName(key))
+		forgotten = a.savedHistory(client.Info{}).mayLackSince(use.Began) && (!used || !a.isListPaid(normalName(key)))
 		return a.paymentsOfList(normalName(key))
 	})
 	if forgotten {
