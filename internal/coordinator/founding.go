@@ -83,6 +83,9 @@ func (f Founding) Outcome(ref protocol.Ref) protocol.Answer {
 	return answer
 }
 
+// Bucket returns the number of a payment's bucket of outcomes, which has room for one payment of each tag.
+func (f Founding) Bucket(ref protocol.Ref) int64 { return f.c.ledger.outcomes.Bucket(ref) }
+
 // JudgeOrder says what an order would change in the supply.
 func (f Founding) JudgeOrder(ref protocol.Ref, bytes []byte) Order { return f.c.judgeOrder(ref, bytes) }
 

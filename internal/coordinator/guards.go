@@ -44,7 +44,7 @@ func (c *common) checkSettings() {
 }
 
 func (l *ledger) sumCounters() guard.Sum {
-	return guard.Sum(l.time).And(guard.Sum(l.audits)).And(guard.Sum(l.termsSkipped))
+	return guard.Sum(l.time).And(guard.Sum(l.audits)).And(guard.Sum(l.termsSkipped)).And(guard.Sum(l.tailsFrom))
 }
 
 // A wrong guess at an owner usually costs a retry. But a batch that names a shard which does not exist could never finish.

@@ -38,7 +38,7 @@ func (l *ledger) stored(ref protocol.Ref) (protocol.Answer, outcome.Where) {
 // inDoubt reports whether a payment is admitted, and has no outcome.
 func (l *ledger) inDoubt(ref protocol.Ref) bool {
 	p, admitted := l.admitted.Get(ref.Tag.Key())
-	return admitted && p.expiry == ref.Expiry
+	return admitted && p.expiry == ref.Expiry && p.tail.Fits(ref.Tail)
 }
 
 // store gives some payments one outcome. It overwrites their list.
@@ -106,7 +106,7 @@ func (l *lateOutcomes) find(ref protocol.Ref) (at int, found bool) {
 
 // get returns a payment's outcome, or zero.
 func (l *lateOutcomes) get(ref protocol.Ref) protocol.Answer {
-	if at, found := l.find(ref); found {
+	if at, found := l.find(ref); found && l.sorted[at].Tail.Fits(ref.Tail) {
 		return l.sorted[at].answer
 	}
 	return 0
@@ -140,10 +140,11 @@ func (l *lateOutcomes) code(c *wire.Codec) {
 	wire.Slice(c, &l.sorted, len(protocol.Tag{}), func(o *lateOutcome, c *wire.Codec) {
 		step := o.Expiry - previous
 		c.Fixed(o.Tag[:])
+		o.Tail.Code(c)
 		wire.Number(c, &step)
 		wire.UpTo(c, &o.answer, protocol.InputAbsent)
 		if previous += step; c.Reading() {
-			*o = newLateOutcome(protocol.Ref{Tag: o.Tag, Expiry: previous}, o.answer)
+			*o = newLateOutcome(protocol.Ref{Tag: o.Tag, Tail: o.Tail, Expiry: previous}, o.answer)
 		}
 	})
 	if c.Reading() {

@@ -32,7 +32,7 @@ func (c *Coordinator) askProofs(from protocol.Node, m *protocol.ProofAsk) {
 	q, ask := &c.proofs, proofAsk{from: from, reply: &protocol.Proofs{PollID: m.PollID, Restores: uint32(len(c.topology.Restores))}}
 	for _, asked := range m.Refs {
 		id := asked.ID(c.Issuer.Network)
-		ref := protocol.Ref{Tag: c.Issuer.Tag(id), Expiry: asked.Expiry}
+		ref := protocol.Ref{Tag: c.Issuer.Tag(id), Tail: c.Issuer.Tail(id), Expiry: asked.Expiry}
 		if ask.ids, ask.confirmed = append(ask.ids, id), append(ask.confirmed, c.ledger.findConfirmed(ref)); c.ledger.outcomes.InVolume(ref) {
 			q = &c.volumeProofs
 		}

@@ -23,7 +23,7 @@ const (
 // A read is a question about a payment whose bucket is complete, and has usually been sealed into a file.
 // Its answer needs no witness, because all that it reads is checked against a sum.
 type read struct {
-	tag    guard.Value[protocol.Tag]
+	ref    guard.Value[protocol.Ref]
 	waiter waiter
 	do     func() (protocol.Answer, storage.Blob, error)
 
@@ -38,11 +38,11 @@ func (in *intake) readSealed(ref protocol.Ref, w waiter) {
 		queue = &in.volumeReads
 	}
 	if len(*queue) >= in.Limits.DiskReads {
-		in.reply(w, ref.Tag, protocol.Overloaded)
+		in.reply(w, ref, protocol.Overloaded)
 		return
 	}
 	r := read{waiter: w, do: in.ledger.outcomes.Read(ref)}
-	r.tag.Set(ref.Tag)
+	r.ref.Set(ref)
 	*queue = append(*queue, r)
 }
 
@@ -72,7 +72,7 @@ func (in *intake) startReader(queue *[]read, done func()) {
 			in.readers--
 			done()
 			for _, r := range reads {
-				in.reply(r.waiter, r.tag.Get(), in.answerFrom(r))
+				in.reply(r.waiter, r.ref.Get(), in.answerFrom(r))
 			}
 		},
 	})

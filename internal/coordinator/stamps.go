@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/stamp"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxAlarms = 32
 	// freeCoins is how many more coins than it spends a swap may make before they count as dust.
 	freeCoins = 2
+	// shortStampSeconds is how long the checkers have to learn of [release.Guards], once a coordinator's log has reached it.
+	shortStampSeconds = 30
 )
 
 // stamps is what a replica has seen of the validators' swaps while it led.
@@ -41,8 +44,21 @@ func (c *common) judgeStamps(swaps []protocol.Swap) []stamp.Verdict {
 	return c.Keys.CheckAll(swaps)
 }
 
-// stamped reports whether a validator's swap may be looked at.
+// dateTails sets the end of short stamps, once. An outcome without a tail answers for every payment of its tag, so a thief must not be able to save such a stamp for later.
+func (l *ledger) dateTails() {
+	if l.tailsFrom == 0 && l.time != 0 && l.record.Level() >= release.Guards {
+		l.tailsFrom = l.time + shortStampSeconds
+	}
+}
+
+func (l *ledger) takesShortStamps() bool { return l.tailsFrom == 0 || l.time < l.tailsFrom }
+
+// stamped reports whether a validator's swap may be looked at. It drops a tail that the stamp does not cover:
+// under a false one, a payment would settle and be called expired.
 func (c *common) stamped(from protocol.Node, swap *protocol.Swap, verdict stamp.Verdict) bool {
+	if verdict == stamp.Short && c.ledger.takesShortStamps() {
+		swap.Tail, verdict = protocol.Tail{}, stamp.Good
+	}
 	if verdict == stamp.Wrong {
 		checker, _ := swap.Stamp.Checker()
 		c.raiseAlarm(health.BadStamp{Validator: from, Checker: checker})

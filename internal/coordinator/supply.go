@@ -18,6 +18,7 @@ type Issuer struct {
 	Network money.Network
 	Owner   money.Owner // of genesis
 	Tag     func(money.ID) protocol.Tag
+	Tail    func(money.ID) protocol.Tail // for proofs
 }
 
 var (

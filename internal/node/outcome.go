@@ -16,7 +16,7 @@ func (n *node) outcome(ctx context.Context, of money.Ref) (admin.Outcome, error)
 	if !ok {
 		return admin.Outcome{}, admin.ErrNoValidator
 	}
-	ref, answer := protocol.Ref{Tag: v.keys.NewHasher().Tag(of.ID(n.Cluster.Genesis.Network)), Expiry: of.Expiry}, make(chan protocol.Answer, 1)
+	ref, answer := v.keys.NewHasher().Ref(of.ID(n.Cluster.Genesis.Network), of.Expiry), make(chan protocol.Answer, 1)
 	core{v.Dispatcher, n.loop, &v.refusals}.Ask([]protocol.Ref{ref}, func(_ int, a protocol.Answer) { answer <- a })
 	select {
 	case a := <-answer:

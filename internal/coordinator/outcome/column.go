@@ -62,7 +62,8 @@ func (s *Store) dealt(yield func(*bucket) bool) {
 	}
 }
 
-// WhereAll returns where [Store.Get] would say that each payment's outcome is.
+// WhereAll returns where [Store.Get] would say that each payment's outcome is, if it had no tail.
+// So Found says that the tag is taken, perhaps by another payment.
 func (s *Store) WhereAll(refs []protocol.Ref) []Where {
 	wheres := make([]Where, len(refs))
 	s.deal(len(refs), func(i int) *protocol.Ref { return &refs[i] }, func(i int) { _, wheres[i] = s.Get(refs[i]) })
@@ -106,13 +107,13 @@ func (s *Store) PutAll(refs []protocol.Ref, answer protocol.Answer) {
 		b.hand.take(&ref.Tag, i)
 	}
 	for b := range s.dealt {
-		fresh := puts{b.number, answer == protocol.InputAbsent, make([]protocol.Tag, 0, len(b.hand.tags))}
-		for i, added := range b.addHand(fresh.rejected) {
-			if tag := &b.hand.tags[i]; added {
-				fresh.tags = append(fresh.tags, *tag)
-				s.digest += digest(tag, fresh.rejected)
-			} else if known, _ := b.get(tag); known != answer {
-				panic(fmt.Sprintf("outcome: payment %x had answer %d and is given %d", *tag, known, answer))
+		fresh := puts{b.number, answer == protocol.InputAbsent, make([]name, 0, len(b.hand.tags))}
+		for i, added := range b.addHand(fresh.rejected, func(place uint32) protocol.Tail { return refs[place].Tail }) {
+			if n := (name{b.hand.tags[i], refs[b.hand.places[i]].Tail}); added {
+				fresh.names = append(fresh.names, n)
+				s.digest += digest(&n, fresh.rejected)
+			} else if known, _ := b.get(&n); known != answer {
+				panic(fmt.Sprintf("outcome: payment %x had answer %d and is given %d", n.tag, known, answer))
 			}
 		}
 		s.unsaved = append(s.unsaved, fresh)
@@ -120,14 +121,18 @@ func (s *Store) PutAll(refs []protocol.Ref, answer protocol.Answer) {
 }
 
 // addHand gives the tags of a bucket's hand one answer, and returns which were new. If one has the other answer, none is.
-func (b *bucket) addHand(rejected bool) (added []bool) {
-	h, own, other := &b.hand, b.confirmed, b.rejected
-	if rejected {
-		own, other = other, own
-	}
+func (b *bucket) addHand(rejected bool, tailAt func(place uint32) protocol.Tail) (added []bool) {
+	h := &b.hand
+	own, tails := b.half(rejected)
+	other, _ := b.half(!rejected)
 	h.added = append(h.added[:0], make([]bool, len(h.tags))...)[:0]
 	if added = h.added[:len(h.tags)]; !slices.ContainsFunc(h.find(other), func(position uint32) bool { return position != table.Absent }) {
 		own.AddAll(h.tags, added)
+	}
+	for i := range added {
+		if added[i] {
+			tails.add(own.PartOf(&h.tags[i]), &name{h.tags[i], tailAt(h.places[i])})
+		}
 	}
 	return added
 }

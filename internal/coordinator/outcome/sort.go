@@ -27,6 +27,7 @@ func (k sortKey) compare(other sortKey) int {
 
 type entry struct {
 	key      sortKey
+	tail     protocol.Tail
 	rejected bool
 }
 

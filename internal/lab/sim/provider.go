@@ -166,7 +166,7 @@ func (p *provider) sendByClient(from workload.Caller, payment *workload.Payment,
 }
 
 func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {
-	ref := protocol.Ref{Tag: p.genesis.hasher.Tag(payment.Ref.ID(p.genesis.network)), Expiry: payment.Ref.Expiry}
+	ref := p.genesis.hasher.Ref(payment.Ref.ID(p.genesis.network), payment.Ref.Expiry)
 	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {
 		confirmed := p.confirmed[payment]
 		call(p, v, 1,

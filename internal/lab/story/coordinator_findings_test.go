@@ -49,16 +49,6 @@ func TestAStolenLeaderCountsNoMintOfAFormerIssuer(t *testing.T) {
 	}
 }
 
-// A thief with the tag key finds such a pair in about 2^64 hashes.
-func TestTwoPaymentsWithOneTagAreNotBothConfirmed(t *testing.T) {
-	s := newStage(t)
-	in := s.coinAt(left)
-	a := s.open(in)
-	first := a.payment(coins{in}, coins{s.coinAt(left)})
-	a.ends(first, protocol.Confirmed)
-	a.ends(protocol.Swap{Ref: first.Ref, Inputs: coins{in}, Outputs: coins{s.coinAt(right)}}, protocol.InputAbsent)
-}
-
 // A shard ignores every move with a lower number than its latest, and the coordinator never skips one.
 func TestAForgedMoveNumberStopsNoLaterMove(t *testing.T) {
 	s := newStage(t)

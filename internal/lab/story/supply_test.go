@@ -19,7 +19,7 @@ var (
 	issuer     = func() coordinator.Issuer {
 		owner, _ := money.NewOwner(2, issuerKeys[0].Public(), issuerKeys[1].Public(), issuerKeys[2].Public())
 		keys, _ := coinkey.Generate(rand.NewChaCha8([32]byte{}))
-		return coordinator.Issuer{Network: money.Network{7}, Owner: owner, Tag: keys.TagKey().Tag}
+		return coordinator.Issuer{Network: money.Network{7}, Owner: owner, Tag: keys.TagKey().Tag, Tail: keys.TagKey().Tail}
 	}()
 )
 

@@ -34,7 +34,7 @@ func MachinesOf(c *cluster.Cluster, keys *coinkey.Keys) Machines {
 	genesis := &c.Genesis
 	return Machines{
 		Layout: c.Layout(),
-		Issuer: coordinator.Issuer{Network: genesis.Network, Owner: genesis.Issuer(), Tag: keys.TagKey().Tag},
+		Issuer: coordinator.Issuer{Network: genesis.Network, Owner: genesis.Issuer(), Tag: keys.TagKey().Tag, Tail: keys.TagKey().Tail},
 		Limits: coordinator.Limits{WindowSeconds: genesis.AdmissionWindowSeconds, BucketSeconds: genesis.OutcomeBucketSeconds},
 	}
 }

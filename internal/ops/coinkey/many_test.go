@@ -76,8 +76,8 @@ func TestManyCoinsAndIDsGetWhatEachWouldAlone(t *testing.T) {
 			ids = append(ids, c.Payment)
 		}
 		h.Flush()
-		for i, tag := range h.AppendTags(nil, ids) {
-			if sums[i] != plainHash(k, &coins[i]) || tag != h.Tag(ids[i]) {
+		for i, ref := range h.AppendRefs(nil, ids) {
+			if sums[i] != plainHash(k, &coins[i]) || ref != h.Ref(ids[i], 0) {
 				t.Fatalf("coin %d of %d has the wrong hash or tag", i, len(coins))
 			}
 			if i%2 == 0 {

@@ -20,9 +20,12 @@ type TagKey struct{ secret secret }
 func (k *Keys) TagKey() TagKey { return TagKey{k.tag} }
 
 // Tag is [Hasher.Tag] for occasional use. Any goroutine may call it.
-func (k TagKey) Tag(id money.ID) protocol.Tag {
-	return (&Keys{tag: k.secret}).sealed().NewHasher().Tag(id)
-}
+func (k TagKey) Tag(id money.ID) protocol.Tag { return k.newHasher().Tag(id) }
+
+// Tail is the rest of the id, likewise.
+func (k TagKey) Tail(id money.ID) protocol.Tail { return k.newHasher().Ref(id, 0).Tail }
+
+func (k TagKey) newHasher() *Hasher { return (&Keys{tag: k.secret}).sealed().NewHasher() }
 
 // Marshal returns the content of a tag key's file.
 func (k TagKey) Marshal() []byte { return fmt.Appendf(nil, "%x\n", k.secret) }

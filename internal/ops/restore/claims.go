@@ -85,7 +85,7 @@ type lot struct {
 // readClaims judges every claim as a validator would, and returns those that need screening, in the order of their ids. It only counts the rest.
 func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 	running, ctx := errgroup.WithContext(ctx)
-	lots, byTag := make(chan lot, queueLength), map[protocol.Tag]*claim{}
+	lots, byID := make(chan lot, queueLength), map[money.ID]*claim{}
 	running.Go(func() error {
 		defer close(lots)
 		var reading errgroup.Group
@@ -110,10 +110,10 @@ func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 					w.Report.count(l.provider, verdict, count)
 				}
 				for _, c := range open {
-					if same := byTag[c.Tag]; same != nil {
+					if same := byID[c.id]; same != nil {
 						c.asserted, c.providers = c.asserted || same.asserted, slices.Compact(slices.Sorted(slices.Values(append(same.providers, l.provider))))
 					}
-					byTag[c.Tag] = c
+					byID[c.id] = c
 				}
 				mu.Unlock()
 			}
@@ -121,7 +121,7 @@ func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 		})
 	}
 	err := running.Wait()
-	return slices.SortedFunc(maps.Values(byTag), func(a, b *claim) int { return slices.Compare(a.id[:], b.id[:]) }), err
+	return slices.SortedFunc(maps.Values(byID), func(a, b *claim) int { return slices.Compare(a.id[:], b.id[:]) }), err
 }
 
 func (f ClaimFile) deal(ctx context.Context, to chan<- lot) error {
@@ -183,6 +183,8 @@ func (w *Ledger) logged(ref protocol.Ref) Verdict {
 		return Rejected
 	case h.Closed(ref):
 		return LongSettled
+	case h.Outcome(protocol.Ref{Tag: ref.Tag, Expiry: ref.Expiry}) != 0: // another payment has the tag
+		return NeverAdmitted
 	}
 	return ""
 }

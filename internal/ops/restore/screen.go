@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -67,19 +68,19 @@ func (w *Ledger) redoClaims(all []*claim) {
 // findProven finds the claims that have a proven payment's tag. A coin's hash names the
 // payment that made it, so a claim is also proven if a proven payment has made or spent one of its outputs.
 func (s *screening) findProven(claims []*claim) {
-	byTag := map[protocol.Tag]*claim{}
+	byRef := map[protocol.Ref]*claim{}
 	for _, c := range claims {
-		byTag[c.Tag] = c
+		byRef[c.Ref], byRef[protocol.Ref{Tag: c.Tag, Expiry: c.Expiry}] = c, c // a log may lack the tail
 	}
 	for _, p := range s.sortedUnredone() {
-		if c := byTag[p.Tag]; c != nil && c.Expiry == p.Expiry {
+		if c := byRef[p.Ref]; c != nil {
 			if s.prove(c); p.verdict == LacksAShare {
 				delete(s.unredone, p) // the claim takes its place
 			} else {
 				c.logged = p
 			}
 		}
-		s.follow(p.inputs())
+		s.follow(s.takes(p))
 	}
 	for _, share := range s.kept {
 		for _, h := range slices.Concat(share.Inputs, share.Outputs) {
@@ -87,8 +88,15 @@ func (s *screening) findProven(claims []*claim) {
 		}
 	}
 	for i := 0; i < len(s.found); i++ {
-		s.follow(s.found[i].inputs())
+		s.follow(s.takes(&s.found[i].payment))
 	}
+}
+
+// takes returns what no two confirmed payments share: the inputs, and the tag's place in its bucket of outcomes, which counts as one more input.
+func (s *screening) takes(p *payment) []protocol.Hash {
+	var place protocol.Hash
+	binary.BigEndian.PutUint64(place[copy(place[:], p.Tag[:]):], uint64(s.homes[p.home].Bucket(p.Ref)))
+	return append(slices.Clip(p.inputs()), place)
 }
 
 func (s *screening) prove(c *claim) {
@@ -144,7 +152,7 @@ func (s *screening) gapFillers(claims []*claim) (fillers []*claim) {
 		switch h := s.homes[c.home]; {
 		case c.Expiry >= s.Report.LogTime:
 			c.verdict = TooLate
-		case slices.ContainsFunc(c.inputs(), taken):
+		case slices.ContainsFunc(s.takes(&c.payment), taken):
 			c.verdict = RivalOfProven
 		case h.log.Complete && !s.hopeful[c.Tag], h.end.time > c.Expiry && !s.admitted[c.Tag]: // "expired" is never logged
 			c.verdict = NeverAdmitted
@@ -183,7 +191,7 @@ func (s *screening) lacksAVote(c *claim, standing map[held]bool) bool {
 func (s *screening) withoutRivals(claims []*claim) []*claim {
 	spenders, chosenSpenders := map[protocol.Hash]int{}, map[protocol.Hash]int{}
 	for _, c := range claims {
-		for _, h := range c.inputs() {
+		for _, h := range s.takes(&c.payment) {
 			if spenders[h]++; slices.Contains(s.Chosen, c.id) {
 				chosenSpenders[h]++
 			}
@@ -194,7 +202,7 @@ func (s *screening) withoutRivals(claims []*claim) []*claim {
 		if slices.Contains(s.Chosen, c.id) {
 			rivals = chosenSpenders
 		}
-		if slices.ContainsFunc(c.inputs(), func(h protocol.Hash) bool { return rivals[h] > 1 }) {
+		if slices.ContainsFunc(s.takes(&c.payment), func(h protocol.Hash) bool { return rivals[h] > 1 }) {
 			c.verdict = RivalOfAClaim
 		}
 		return c.verdict != ""

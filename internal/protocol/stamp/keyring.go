@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // A key is asked for again after soonestAsk, and ever less often while its checker is silent.
@@ -89,41 +90,50 @@ const (
 	Good    Verdict = 1 << iota
 	Unknown         // there is none, or it names a key that is not here
 	Wrong           // its key gives another seal, so the validator or the checker is stolen or faulty
+	Short           // it is good, but says nothing of the tail
 )
 
 // Check judges a swap's stamp. Any validator can name any checker, so a stamp that fails only has that key asked for again.
 func (k *Keyring) Check(swap *protocol.Swap) Verdict { return k.CheckAll([]protocol.Swap{*swap})[0] }
 
-// CheckAll is [Keyring.Check] for each of some swaps. Neighbours that name one checker are judged together.
+// CheckAll is [Keyring.Check] for each of some swaps. Neighbours that name one checker and one key are judged together.
 func (k *Keyring) CheckAll(swaps []protocol.Swap) []Verdict {
 	verdicts := slices.Repeat([]Verdict{Unknown}, len(swaps))
 	for from, to := 0, 0; from < len(swaps); from = to {
 		checker, named := swaps[from].Stamp.Checker()
 		for to++; to < len(swaps); to++ {
-			if next, alsoNamed := swaps[to].Stamp.Checker(); next != checker || alsoNamed != named {
+			if next, alsoNamed := swaps[to].Stamp.Checker(); next != checker || alsoNamed != named || keyName(&swaps[to]) != keyName(&swaps[from]) {
 				break
 			}
 		}
-		if at, known := k.byName[checker]; named && known {
-			k.judge(&k.slots[at], swaps[from:to], verdicts[from:to])
+		if at, known := k.byName[checker]; named && known && !k.slots[at].judge(swaps[from:to], verdicts[from:to]) {
+			k.slots[at].wanted, k.wanted = true, true
 		}
 	}
 	return verdicts
 }
 
-func (k *Keyring) judge(s *slot, swaps []protocol.Swap, verdicts []Verdict) {
-	var rights []protocol.Seal
-	if s.sealer != nil {
-		rights = s.sealer.SealAll(swaps)
+func keyName(swap *protocol.Swap) [keyNameBytes]byte {
+	seal := swap.Stamp.Seal()
+	return [keyNameBytes]byte(seal[:])
+}
+
+// judge sets the verdicts of some swaps that name one key, if it is the slot's. It reports whether all of them fit.
+func (s *slot) judge(swaps []protocol.Swap, verdicts []Verdict) (allFit bool) {
+	level, fits := release.Guards, Good
+	switch name := keyName(&swaps[0]); {
+	case s.sealer == nil:
+		return false
+	case name == s.sealer.nameAt(release.Stamps):
+		level, fits = release.Stamps, Short
+	case name != s.sealer.nameAt(level):
+		return false
 	}
-	for i := range swaps {
-		if seal := swaps[i].Stamp.Seal(); s.sealer != nil && [keyNameBytes]byte(seal[:]) == s.sealer.name {
-			if right := &rights[i]; subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
-				verdicts[i] = Good
-				continue
-			}
-			verdicts[i] = Wrong
+	for i, right := range s.sealer.SealAll(level, swaps) {
+		verdicts[i] = Wrong
+		if seal := swaps[i].Stamp.Seal(); subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
+			verdicts[i] = fits
 		}
-		s.wanted, k.wanted = true, true
 	}
+	return !slices.Contains(verdicts, Wrong)
 }

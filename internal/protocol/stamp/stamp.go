@@ -3,7 +3,8 @@
 // Its invariant: once stamps are required, a swap reaches a log only if a validator has sent it and a
 // checker has derived it from a payment whose signatures are good. So neither can take or make money alone.
 //
-//   - A stamp is a keyed hash of the whole swap, so it fits no other tag, expiry, hashes or order.
+//   - A stamp is a keyed hash of the whole swap, so it fits no other tag, tail, expiry, hashes or order.
+//     Below [release.Guards] it is short, which means that it leaves out the tail.
 //   - Only the checker and the coordinators' replicas have its key. A replica takes a key only
 //     from its checker, in answer to its own question, and never passes it on.
 //   - A replica forgets a key when the checker's credential is revoked or replaced.
@@ -16,6 +17,7 @@ import (
 
 	"kestrel.example/kestrel/internal/crypto/sha256x16"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -37,21 +39,33 @@ func (k *Key) NewSealer() *Sealer {
 	return &Sealer{name: [keyNameBytes]byte(name[:]), mac: sha256x16.NewHMAC((*[32]byte)(k))}
 }
 
-// Seal returns the seal of a swap.
-func (s *Sealer) Seal(swap *protocol.Swap) protocol.Seal { return s.SealAll([]protocol.Swap{*swap})[0] }
+// Seal returns the seal of a swap, at the newest level.
+func (s *Sealer) Seal(swap *protocol.Swap) protocol.Seal {
+	return s.SealAll(release.Newest, []protocol.Swap{*swap})[0]
+}
 
-// SealAll returns the seals of some swaps, which it hashes side by side.
-func (s *Sealer) SealAll(swaps []protocol.Swap) []protocol.Seal {
+// nameAt returns the key's name in the seals of a level. One bit of it tells short seals from the others.
+func (s *Sealer) nameAt(level release.Level) [keyNameBytes]byte {
+	name := s.name
+	if level >= release.Guards {
+		name[0] ^= 1
+	}
+	return name
+}
+
+// SealAll returns the seals that some swaps have at a level. It hashes them side by side.
+func (s *Sealer) SealAll(level release.Level, swaps []protocol.Swap) []protocol.Seal {
 	sums, seals := make([][sha256.Size]byte, len(swaps)), make([]protocol.Seal, len(swaps))
 	var c wire.Codec
 	for i := range swaps {
-		c.Begin(s.mac.Buffer())
+		c.Begin(level, s.mac.Buffer())
 		swaps[i].Code(&c)
 		s.mac.Add(&sums[i], c.Written(), nil)
 	}
 	s.mac.Flush()
+	name := s.nameAt(level)
 	for i := range seals {
-		copy(seals[i][copy(seals[i][:], s.name[:]):], sums[i][:])
+		copy(seals[i][copy(seals[i][:], name[:]):], sums[i][:])
 	}
 	return seals
 }

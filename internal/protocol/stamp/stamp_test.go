@@ -29,7 +29,7 @@ func TestAStampsVerdictDoesNotDependOnItsNeighbours(t *testing.T) {
 			}
 			name, mac := sha256.Sum256(keys[named][:]), hmac.New(sha256.New, keys[named][:])
 			mac.Write(wire.Marshal(nil, s.Code))
-			s.Stamp, want[i] = protocol.NewStamp(checker(named), protocol.Seal(mac.Sum(name[:keyNameBytes]))), Good
+			s.Stamp, want[i] = protocol.NewStamp(checker(named), protocol.Seal(mac.Sum(name[:keyNameBytes]))), Short
 			switch harm := rapid.IntRange(0, 15).Draw(t, "harm"); {
 			case named == 2:
 				want[i] = Unknown

@@ -66,8 +66,8 @@ func MarshalAt(level release.Level, dst []byte, code func(*Codec)) []byte {
 	return c.Written()
 }
 
-// Begin makes the codec append a record to dst. With [Codec.Written] it does what [Marshal] does, and allocates nothing.
-func (c *Codec) Begin(dst []byte) { *c = Codec{data: dst} }
+// Begin makes the codec append a record to dst. With [Codec.Written] it does what [MarshalAt] does, and allocates nothing.
+func (c *Codec) Begin(level release.Level, dst []byte) { *c = Codec{data: dst, level: level} }
 
 // Written returns the result.
 func (c *Codec) Written() []byte {

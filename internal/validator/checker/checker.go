@@ -160,13 +160,14 @@ func (c *Checker) start(from protocol.Node, m *protocol.Check) {
 	last := len(c.idle) - 1
 	w, reply, good := c.idle[last], &protocol.Checked{ID: m.ID, Seals: make([]protocol.Seal, len(m.Payments))}, 0
 	c.idle = c.idle[:last]
+	level := c.topology.Level
 	run := c.env.GoBriefly // waking another core costs a fifth as much as the work, so that waits for a backlog
 	if slices.ContainsFunc(c.queues, func(q *queue) bool { return q.bytes > backlogBytes }) {
 		run = c.env.Go
 	}
 	run(func() {
 		swaps, passed := w.verify(m.Payments, m.GroupSize)
-		seals := w.sealer.SealAll(swaps)
+		seals := w.sealer.SealAll(level, swaps)
 		reply.Seals = reply.Seals[:len(passed)]
 		for i := range reply.Seals {
 			if passed[i] {

@@ -81,7 +81,7 @@ func TestPaymentsAfterOneWithDustGetTheirOwnAnswers(t *testing.T) {
 	r.core.mu.Lock()
 	defer r.core.mu.Unlock()
 	for i, p := range payments {
-		settled := r.core.settled[protocol.Ref{Tag: r.config.Keys.NewHasher().Tag(p.ID()), Expiry: p.Expiry}]
+		settled := r.core.settled[r.config.Keys.NewHasher().Ref(p.ID(), p.Expiry)]
 		if got[i] != api.Reason_REASON_SETTLED || !settled {
 			t.Errorf("payment %d got %v, and has settled: %t", i, got[i], settled)
 		}
@@ -95,7 +95,7 @@ func TestAPaymentAfterOneThatTheRationRefusesGetsItsOwnAnswer(t *testing.T) {
 	got := r.streamAll([][]byte{r.split(100, 1).Encode(), p.Encode()})
 	r.core.mu.Lock()
 	defer r.core.mu.Unlock()
-	settled := r.core.settled[protocol.Ref{Tag: r.config.Keys.NewHasher().Tag(p.ID()), Expiry: p.Expiry}]
+	settled := r.core.settled[r.config.Keys.NewHasher().Ref(p.ID(), p.Expiry)]
 	if got[0] != api.Reason_REASON_RATE_LIMITED || got[1] != api.Reason_REASON_SETTLED || !settled {
 		t.Errorf("they got %v, and the second has settled: %t", got, settled)
 	}

@@ -32,7 +32,7 @@ func plainly(raw []byte) (id money.ID, swap protocol.Swap, err error) {
 			return id, swap, err
 		}
 	}
-	swap = protocol.Swap{Ref: protocol.Ref{Tag: hasher.Tag(id), Expiry: p.Expiry}, Inputs: hashes[:len(p.Inputs)], Outputs: hashes[len(p.Inputs):]}
+	swap = protocol.Swap{Ref: hasher.Ref(id, p.Expiry), Inputs: hashes[:len(p.Inputs)], Outputs: hashes[len(p.Inputs):]}
 	if p.Kind != money.Transfer {
 		swap.Order = raw
 	}

@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"kestrel.example/kestrel/internal/protocol/release"
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
+
+// A Tail is what a payment's [Tag] leaves out of its id. The two together are as hard to make collide as the id.
+//
+// A thief who has the tag key can find two payments with one tag, in about 2^64 hashes. Tables and maps still go by the tag, and have room
+// for one of them. The tail says which that is, so the other never gets its answer. It is told to try again until there is room, or it has expired.
+//
+// The zero value is that of a payment whose tail is not known, as in all that was logged below [release.Guards].
+type Tail [16]byte
+
+// Known reports whether t is a payment's tail.
+func (t Tail) Known() bool { return t != Tail{} }
+
+// Fits reports whether two payments with one tag are to be taken for the same.
+func (t Tail) Fits(other Tail) bool { return t == other || !t.Known() || !other.Known() }
+
+// Code writes or reads the tail, at the levels that store one.
+func (t *Tail) Code(c *wire.Codec) {
+	if c.Since(release.Guards) {
+		c.Fixed(t[:])
+	}
+}
+
+// codeTails codes the tails of all of some items, or of none.
+func codeTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
+	known := anyTail(items, tail)
+	if c.Bools(&known); known {
+		for i := range items {
+			c.Fixed(tail(&items[i])[:])
+		}
+	}
+}
+
+// addTails ends a message with its items' tails, which an earlier release skips. They wait for no level, so that
+// every validator is sending them by the time that a stamp covers them.
+func addTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
+	if c.Reading() || anyTail(items, tail) {
+		c.Added(func(c *wire.Codec) { codeTails(c, items, tail) })
+	}
+}
+
+func anyTail[T any](items []T, tail func(*T) *Tail) bool {
+	for i := range items {
+		if tail(&items[i]).Known() {
+			return true
+		}
+	}
+	return false
+}
+
+func (ref *Ref) tail() *Tail { return &ref.Tail }
+func (r *Reply) tail() *Tail { return &r.Tail }
