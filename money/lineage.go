@@ -97,6 +97,12 @@ func (l *Lineage) Names(owner Owner) bool {
 	return false
 }
 
+// Extends reports whether the lineage begins with all of another's successions.
+func (l *Lineage) Extends(other *Lineage) bool {
+	n := other.Len()
+	return n == 0 || n <= l.Len() && l.steps[n-1].id == other.steps[n-1].id
+}
+
 // follow applies every rule to the successions but the costly one. It returns the issuer to whom they lead, and the keys of all so far.
 func (l *Lineage) follow(network Network, first Owner) (issuer Owner, keys int, _ error) {
 	issuer, keys = first, first.keyCount()

@@ -18,8 +18,9 @@ type arrangement struct {
 	goal  protocol.Goal // the newest that a leader has seen
 	homes protocol.Homes
 	// owners is exact in the group that moves ranges, apart from the moves under way. The others log a copy (owners.go).
-	owners protocol.Owners
-	moves  []protocol.Move // under way, all with the number that follows that of owners
+	owners  protocol.Owners
+	moves   []protocol.Move // under way, all with the number that follows that of owners
+	skipped uint64          // the highest number that any move's end has skipped
 
 	needsStamps bool // for good; see stamps.go
 	expected    expectation
@@ -36,12 +37,14 @@ type change struct {
 
 	needsStamps bool
 	expected    expectation
+	holder      []byte // that another group knows of; see holders.go
 }
 
 // An ending says how a move has ended, at both of its shards.
 type ending struct {
 	source uint16
-	done   bool // or else it was called off
+	done   bool   // or else it was called off
+	skips  uint64 // the number of a forged move, which the next round must exceed, or zero
 }
 
 func newArrangement(genesis protocol.Layout) arrangement {
@@ -89,6 +92,9 @@ func (a *arrangement) check(c *change) error {
 		if at < 0 {
 			return errors.New("it ends a move that has not begun")
 		}
+		if e.skips > moves[at].Number+protocol.MaxStep {
+			return errors.New("it skips too many moves")
+		}
 		moves = slices.Delete(moves, at, at+1)
 	}
 	return nil
@@ -123,8 +129,9 @@ func (a *arrangement) end(e ending) {
 			a.owners.Shards[r] = m.To
 		}
 	}
+	a.skipped = max(a.skipped, e.skips)
 	if a.moves = slices.Delete(a.moves, at, at+1); len(a.moves) == 0 {
-		a.owners.Move = m.Number
+		a.owners.Move = max(m.Number, a.skipped)
 	}
 }
 
@@ -147,6 +154,9 @@ func (a *arrangement) code(c *wire.Codec) {
 		c.Bools(&a.needsStamps)
 	}
 	a.expected.code(c)
+	if c.Since(release.Guards) {
+		wire.Number(c, &a.skipped)
+	}
 }
 
 func (ch *change) code(c *wire.Codec) {
@@ -156,6 +166,9 @@ func (ch *change) code(c *wire.Codec) {
 	wire.Slice(c, &ch.ended, 2, func(e *ending, c *wire.Codec) {
 		wire.Number(c, &e.source)
 		c.Bools(&e.done)
+		if c.Since(release.Guards) {
+			wire.Number(c, &e.skips)
+		}
 	})
 	ch.handovers.Code(c)
 	ch.handOver.Code(c)
@@ -163,6 +176,9 @@ func (ch *change) code(c *wire.Codec) {
 		c.Bools(&ch.needsStamps)
 	}
 	ch.expected.code(c)
+	if c.Since(release.Guards) {
+		c.Bytes(&ch.holder)
+	}
 }
 
 // followMap proposes to log a new goal, the need for stamps, and the expected issuer. That is all that a coordinator takes from the cluster's map

@@ -32,6 +32,7 @@ func BenchmarkApply(b *testing.B) {
 		e.admit = admit{batch: protocol.BatchID{Term: 1, Sequence: n}, refs: make([]protocol.Ref, attempts), parts: []part{{shard: 0}, {shard: 1}}}
 		for i := range e.admit.refs {
 			random.Read(e.admit.refs[i].Tag[:])
+			random.Read(e.admit.refs[i].Tail[:])
 			e.admit.refs[i].Expiry = e.time + 60 + int64(random.Uint64()%2)
 			for shard := range e.admit.parts {
 				if p := &e.admit.parts[shard]; random.Uint64()%8 > 0 {

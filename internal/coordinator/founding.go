@@ -129,6 +129,7 @@ func (f Founding) Finish(s Start, out storage.FS) (storage.Checkpoint, error) {
 	l.goal, l.owners, l.moves, l.needsStamps = s.Goal, s.Owners, nil, s.NeedsStamps
 	l.time, l.audits, l.termsSkipped, l.supply = s.Time, 0, 0, supply{f.Supply()}
 	l.batches, l.admitted, l.waiting = nil, hot.Map[payment]{}, hot.Map[*waiting]{}
+	l.holders, l.skipped = nil, 0 // a succession that another group had told of may be lost
 	l.outcomes.SealBefore(s.Time)
 	l.record = witness.NewRecord(f.c.Self, f.c.Log, &f.c.out)
 	if err := l.record.Begin(witness.Request{Level: release.Newest}); err != nil {

@@ -47,8 +47,8 @@ var badEntries = map[string]*entry{
 	"admitted twice":            {term: 1, admit: admit{batch: batchID(2), refs: refs}},
 	"admitted out of order":     {term: 1, admit: admit{batch: batchID(1), refs: refs}},
 	"retried with a new expiry": {term: 1, admit: admit{batch: batchID(3), refs: []protocol.Ref{{Tag: refs[1].Tag, Expiry: 1}}}},
-	"move ended unbegun":        {change: &change{ended: []ending{{1, true}}}},
-	"move of no such range":     {change: &change{begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{99}}}, ended: []ending{{0, true}}}},
+	"move ended unbegun":        {change: &change{ended: []ending{{source: 1, done: true}}}},
+	"move of no such range":     {change: &change{begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{99}}}, ended: []ending{{source: 0, done: true}}}},
 	"goal without shards":       {change: &change{goal: protocol.Goal{Number: 1}}},
 	"too few owners":            {change: &change{owners: protocol.Owners{Move: 1, Shards: []uint16{0}}}},
 	"time in the far future":    {time: 1001 | 1<<30, elapsed: 1},
@@ -97,7 +97,7 @@ func TestNoFlippedBitInAnEntryStopsAReplicaOrItsSuccessors(t *testing.T) {
 	log := append(soundLog[:len(soundLog):len(soundLog)],
 		&entry{term: 1, admit: admit{batch: batchID(3), refs: refs[1:2], ranks: sampleAdmit.ranks, parts: sampleAdmit.parts}},
 		&entry{change: &change{goal: protocol.Goal{Number: 1, Shards: []uint16{1}}, begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{0}}}}},
-		&entry{time: 2000, elapsed: 1000, change: &change{ended: []ending{{0, true}}}}, decided(2, rejected), &entry{finished: []protocol.BatchID{batchID(2)}})
+		&entry{time: 2000, elapsed: 1000, change: &change{ended: []ending{{source: 0, done: true}}}}, decided(2, rejected), &entry{finished: []protocol.BatchID{batchID(2)}})
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 3000 {
 		c, flipped := openEmpty(t), random.IntN(len(log))

@@ -13,7 +13,7 @@ import (
 )
 
 // The issuer is whoever owns the authority coin. There is one such coin, so its shard puts all mints and
-// successions in order, whatever their homes. No coordinator need know who the issuer is: a former one's coin is gone.
+// successions in order, whatever their homes. A former issuer's coin is gone; see also holders.go.
 
 // An expectation is the issuer that the operator expects. A node's copy of the map may be old, so the
 // log has it too, and binds every later leader. `kestrel issuer expect` waits until each group's log does.
@@ -60,8 +60,11 @@ func (c *common) orderMustWait(order []byte) bool {
 	if _, err := p.Decode(order); err != nil {
 		return false // [ledger.checkOrder] refuses it
 	}
-	if !p.PassesAuthority() && (c.expectation().changed || c.ledger.authorities.showSuccession()) {
+	if !p.PassesAuthority() && (c.expectation().changed || c.ledger.issuerChanged()) {
 		return true // a redeem by the first issuer, which no missing coin would stop
+	}
+	if c.ledger.byFormerIssuer(&c.Issuer, order) {
+		return true // it may have returned, and this group have yet to hear of that
 	}
 	leaves := c.Issuer.Owner
 	if p.Format != money.Format1 && len(p.Outputs) > 0 {
@@ -91,6 +94,14 @@ func (a *authorities) code(c *wire.Codec) {
 	}
 }
 
+// with returns a list that has one more, and lacks the oldest if it was full.
+func (a authorities) with(next money.Authority) authorities {
+	return append(slices.Clone(a[len(a)/protocol.KeptAuthorities:]), next.Append(nil))
+}
+
+// issuerChanged reports whether any succession is known to have settled.
+func (l *ledger) issuerChanged() bool { return len(l.holders) > 0 || l.authorities.showSuccession() }
+
 // showSuccession reports whether the issuer of genesis is known to have been replaced.
 func (a authorities) showSuccession() bool {
 	return slices.ContainsFunc(a, func(raw []byte) bool {
@@ -100,11 +111,12 @@ func (a authorities) showSuccession() bool {
 }
 
 // noteAuthority takes a confirmed order that has passed its check.
-func (l *ledger) noteAuthority(order []byte) {
+func (l *ledger) noteAuthority(issuer *Issuer, order []byte) {
 	var p money.Payment
 	ref, err := p.Decode(order)
 	require(err == nil, "an order that was checked does not decode")
 	if left, passes := p.Leaves(ref.ID(p.Network)); passes && l.record.Level() >= release.Stamps {
-		l.authorities = append(slices.Clone(l.authorities[len(l.authorities)/protocol.KeptAuthorities:]), left.Append(nil))
+		l.authorities = l.authorities.with(left)
+		l.noteHolder(issuer, left)
 	}
 }

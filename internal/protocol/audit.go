@@ -44,6 +44,8 @@ type TallyAsk struct {
 	ViewAsk
 	Shard uint16
 	Site  Site
+	// KeyVersion is the last version of the coin key that is in use, by the sender's map. An earlier release leaves it out.
+	KeyVersion uint8
 }
 
 func (*TallyAsk) Kind() Kind { return KindTallyAsk }
@@ -52,6 +54,15 @@ func (m *TallyAsk) Code(c *wire.Codec) {
 	c.Record(m.ViewAsk.Code)
 	wire.Number(c, &m.Shard)
 	wire.UpTo(c, &m.Site, Sites-1)
+	if c.Reading() || m.KeyVersion != 0 {
+		c.Added(func(c *wire.Codec) { wire.Number(c, &m.KeyVersion) })
+	}
+}
+
+// SameWork reports whether two senders speak of the same parts of one view, read at one replica.
+func (m TallyAsk) SameWork(other TallyAsk) bool {
+	m.KeyVersion = other.KeyVersion
+	return m == other
 }
 
 // Replica returns the replica that is to be read.

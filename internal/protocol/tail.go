@@ -19,6 +19,9 @@ func (t Tail) Known() bool { return t != Tail{} }
 // Fits reports whether two payments with one tag are to be taken for the same.
 func (t Tail) Fits(other Tail) bool { return t == other || !t.Known() || !other.Known() }
 
+// Short returns the reference without its tail, as a log below [release.Guards] has it.
+func (ref Ref) Short() Ref { return Ref{Tag: ref.Tag, Expiry: ref.Expiry} }
+
 // Code writes or reads the tail, at the levels that store one.
 func (t *Tail) Code(c *wire.Codec) {
 	if c.Since(release.Guards) {

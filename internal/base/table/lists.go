@@ -23,6 +23,9 @@ func (l *Lists[R]) Close() {
 	l.lists = nil
 }
 
+// Bytes returns the size of their pages.
+func (l *Lists[R]) Bytes() int64 { return l.pool.bytes() }
+
 // Append adds a record to the end of one list.
 func (l *Lists[R]) Append(number int, r R) {
 	to := &l.lists[number]

@@ -108,6 +108,7 @@ func TestAPaymentHasOneAnswerWithOrWithoutItsTailAcrossAFinalise(t *testing.T) {
 	during, _ := a.twins(in[1])
 	after, _ := a.twins(in[2])
 	a.ends(before, protocol.Confirmed)
+	a.expectOutcome(before, protocol.Confirmed)
 	a.submit(during)
 	a.commit() // but no shard hears of it
 	a = a.successor()

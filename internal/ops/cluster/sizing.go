@@ -58,7 +58,7 @@ const (
 	// coinsShare is how much of the shards' room the coins may take, since shards differ and the coins may grow.
 	coinsShare = 0.8
 	// outcomeBytes is what a coordinator replica takes for each payment of an admission window.
-	outcomeBytes = 48
+	outcomeBytes = 64
 	// sealedBytes is the most that it then takes on disk.
 	sealedBytes = 36
 

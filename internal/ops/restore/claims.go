@@ -183,7 +183,7 @@ func (w *Ledger) logged(ref protocol.Ref) Verdict {
 		return Rejected
 	case h.Closed(ref):
 		return LongSettled
-	case h.Outcome(protocol.Ref{Tag: ref.Tag, Expiry: ref.Expiry}) != 0: // another payment has the tag
+	case h.Outcome(ref.Short()) != 0: // another payment has the tag
 		return NeverAdmitted
 	}
 	return ""

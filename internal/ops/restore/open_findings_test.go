@@ -34,10 +34,10 @@ func TestABuildNoticesALostSuccession(t *testing.T) {
 	}
 }
 
-func TestNoTimeLockOpensEarlyAfterARestore(t *testing.T) {
+func TestNoDeadlinePassesEarlyAfterARestore(t *testing.T) {
 	s := newStory(t).audit()
 	if early := s.restore().LogTime - s.Now.Unix(); early > 0 {
-		t.Errorf("a cluster that starts at once opens time locks %d s early", early)
+		t.Errorf("a cluster that starts at once ends the time to capture %d s early", early)
 	}
 }
 

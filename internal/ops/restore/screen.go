@@ -70,7 +70,7 @@ func (w *Ledger) redoClaims(all []*claim) {
 func (s *screening) findProven(claims []*claim) {
 	byRef := map[protocol.Ref]*claim{}
 	for _, c := range claims {
-		byRef[c.Ref], byRef[protocol.Ref{Tag: c.Tag, Expiry: c.Expiry}] = c, c // a log may lack the tail
+		byRef[c.Ref], byRef[c.Short()] = c, c // a log may lack the tail
 	}
 	for _, p := range s.sortedUnredone() {
 		if c := byRef[p.Ref]; c != nil {

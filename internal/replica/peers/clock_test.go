@@ -34,3 +34,40 @@ func TestHeartbeatsThatHaveWaitedDoNotTellTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseSoonAfterSlowLinksHidesNoTime(t *testing.T) {
+	const life, slack = 7, 6 * time.Second
+	table := NewTable(FoundingID(0), life)
+	for _, waited := range []time.Duration{HeartbeatInterval, 4500 * time.Millisecond} {
+		sentAt := table.Now
+		table.Now += waited
+		for site := protocol.Site(1); site < protocol.Sites; site++ {
+			var h Heartbeat
+			h.ID, h.Echo, h.Wall = FoundingID(site), Stamp{Life: life, At: sentAt}, int64(sentAt)
+			table.Hear(&h, slack)
+		}
+	}
+	for _, wrongBy := range []time.Duration{0, time.Hour, -time.Hour} { // our clock, and one peer's
+		table.Peers[1].Wall = table.Peers[2].Wall + int64(wrongBy)
+		if got := table.LikelyTime(time.Unix(0, int64(table.Now+wrongBy)), slack).UnixNano(); got != int64(table.Now) {
+			t.Errorf("with two clocks wrong by %v, the time is taken for %v at %v", wrongBy, time.Duration(got), table.Now)
+		}
+	}
+}
+
+func TestASitesClockComesFromEitherOfItsHostsOnce(t *testing.T) {
+	const life = 7
+	table := NewTable(FoundingID(0), life)
+	table.Now = time.Minute
+	for _, c := range []struct {
+		site               protocol.Site
+		byOtherHost, tells bool
+	}{{1, false, false}, {1, true, false}, {4, true, true}} {
+		var h Heartbeat
+		h.ID, h.ByOtherHost, h.Echo = FoundingID(c.site), c.byOtherHost, Stamp{Life: life, At: table.Now}
+		table.Hear(&h, 0)
+		if _, tells := table.CurrentTime(time.Unix(0, 0), 0); tells != c.tells {
+			t.Errorf("after %+v, that the time is known is %v", c, tells)
+		}
+	}
+}

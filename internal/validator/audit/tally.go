@@ -75,19 +75,20 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 	if m.To > a.parts() {
 		return fmt.Errorf("there is no part %d of shard %d", m.To, m.Shard)
 	}
-	if !a.topology.Has(m.Replica()) || !a.CoinKeys.Covers(a.topology.CoinKeys) {
+	if !a.topology.Has(m.Replica()) || !a.CoinKeys.Covers(a.topology.CoinKeys) || len(a.CoinKeys) < int(m.KeyVersion) {
 		return nil // this validator's map or key file is stale, and the auditor will turn to another
 	}
 	for int(m.Shard) >= len(a.jobs) {
 		a.jobs, a.allowedAt, a.freeAt = append(a.jobs, nil), append(a.allowedAt, 0), append(a.freeAt, 0)
 	}
 	jobs := a.jobs[m.Shard]
-	at := slices.IndexFunc(jobs, func(j *job) bool { return j.TallyAsk == *m })
+	at := slices.IndexFunc(jobs, func(j *job) bool { return j.SameWork(*m) })
 	if at < 0 {
 		if at = len(jobs); at == maxJobs {
 			return nil
 		}
 		j := &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}}
+		j.KeyVersion = a.keyVersion()
 		j.sum, a.jobs[m.Shard] = j.freshSum(), append(jobs, j)
 	}
 	j := a.jobs[m.Shard][at]

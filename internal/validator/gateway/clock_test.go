@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-func (*fakeCore) ClockLead() time.Duration { return 0 }
+func (c *fakeCore) ClockLead() time.Duration { return time.Duration(c.lead.Load()) }
 
 type coreAhead struct{ Core }
 

@@ -25,6 +25,8 @@ import (
 
 // A fakeCore confirms every swap unless it is told to reject, and remembers what it has seen.
 type fakeCore struct {
+	lead atomic.Int64
+
 	stalled     atomic.Bool
 	asked       atomic.Bool       // for an outcome
 	shedPercent [2]atomic.Uint32  // by coordinator

@@ -1,0 +1,57 @@
+//go:build findings
+
+package story
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/dispatch"
+)
+
+// No owner has signed this swap, and without a checker only its validator could know.
+func TestAStolenValidatorTakesNoCoinBeforeThereAreCheckers(t *testing.T) {
+	r := newCluster(t)
+	if r.pay(r.coins[1:2], coins{r.coin(100)}) == protocol.Confirmed {
+		t.Error("it has taken a coin")
+	}
+}
+
+// A site's only host has a replica of every group, so its thief needs no stamp.
+func TestTheThiefOfASitesOnlyHostMakesNoMoney(t *testing.T) {
+	r := newStamping(t)
+	if r.tamper(protocol.Share{Outputs: coins{r.coin(1)}}); !r.balanced() {
+		t.Error("it has made a coin")
+	}
+}
+
+// The bit flips after the answer's last check, and before its frame has a checksum.
+func TestABitThatFlipsAfterTheLastCheckChangesNoAnswer(t *testing.T) {
+	r := newCluster(t)
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		m, _ := protocol.Decode(frame)
+		answers, are := m.(*protocol.Answers)
+		if !are || len(answers.Replies) == 0 || answers.Replies[0].Answer != protocol.Expired {
+			return true
+		}
+		answers.Replies[0].Answer ^= 2
+		r.Deliver(from, to, protocol.Encode(answers))
+		return false
+	}
+	expired := r.swap(r.coins[1:2], coins{r.coin(100)})
+	if expired.Expiry -= 3600; r.submit(expired) == protocol.Confirmed {
+		t.Error("an expired payment is called confirmed")
+	}
+}
+
+func TestTheClustersTimeIsRightSoonAfterItsClocksAre(t *testing.T) {
+	r := newCluster(t)
+	r.setClocks(time.Hour, everyHost)
+	r.World.Run(3 * time.Second)
+	r.setClocks(0, everyHost)
+	r.World.Run(time.Minute)
+	if lead := r.Host(validator).Process().(*dispatch.Dispatcher).ClockLead(); lead > 0 {
+		t.Errorf("a minute after the clocks were corrected, the cluster's time is %v ahead", lead)
+	}
+}
