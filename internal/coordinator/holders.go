@@ -91,7 +91,7 @@ type inquiring struct {
 	proposer *proposer
 
 	askAt time.Duration
-	heard map[protocol.Node]authorities // since it last asked
+	heard map[protocol.Node]authorities // each replica's latest answer
 }
 
 // watch asks every replica of the other groups, while the operator expects another issuer than the last that is known.
@@ -99,11 +99,10 @@ func (q *inquiring) watch() {
 	if q.ledger.expected.version == 0 || q.now < q.askAt {
 		return
 	}
-	q.askAt, q.heard = q.now+q.stretch(askHoldersAfter, 2), nil
+	q.askAt = q.now + askHoldersAfter
 	if last, known := q.ledger.holders.last(); known && digestOf(last.Coin.Owner) == q.ledger.expected.issuer {
 		return
 	}
-	q.heard = map[protocol.Node]authorities{}
 	for _, group := range q.topology.Coordinators {
 		for site := protocol.Site(0); site < protocol.Sites && group != q.Self.Group; site++ {
 			q.out.PostLocal(protocol.Node{Role: protocol.Coordinator, Group: group, Site: site}, new(protocol.AuthorityAsk))
@@ -113,7 +112,7 @@ func (q *inquiring) watch() {
 
 // told proposes to log the first news on which two sites of a group agree.
 func (q *inquiring) told(from protocol.Node, m *protocol.Authorities) {
-	if q.heard == nil || q.proposer.changing() {
+	if q.proposer.changing() {
 		return
 	}
 	q.heard[from] = m.Left

@@ -34,7 +34,7 @@ func TestALongerRetentionHoldsThoughTheLeaderHearsOfItLate(t *testing.T) {
 		}
 	}
 	a.submit(p)
-	keepUntil(short, p.Expiry+short+5)
+	keepUntil(short, p.Expiry+short+3)
 	s.expect(p, protocol.Confirmed)
 	keepUntil(2*short, p.Expiry+short*3/2)
 	a.expectOutcome(p, protocol.Confirmed)
