@@ -52,7 +52,7 @@ func TestAStolenValidatorGainsNothingByTrueStamps(t *testing.T) {
 						t.Errorf("by way of site %s, a payment has the answer %d and not %d", site, reply.Answer, want)
 					}
 				}
-				return slices.Contains(m.Replies, protocol.Reply{Tag: s.Tag, Answer: answers[s.Tag]})
+				return slices.Contains(m.Replies, s.Reply(answers[s.Tag]))
 			})
 		}
 	}
