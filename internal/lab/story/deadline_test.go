@@ -39,3 +39,22 @@ func TestALongerRetentionHoldsThoughTheLeaderHearsOfItLate(t *testing.T) {
 	keepUntil(2*short, p.Expiry+short*3/2)
 	a.expectOutcome(p, protocol.Confirmed)
 }
+
+// Its node shows it the retention only after its log has begun.
+func TestACoordinatorThatIsYoungerThanTheRetentionPrunesOnTime(t *testing.T) {
+	const kept = 2 * windowSeconds
+	s := newStage(t)
+	in, began := s.coinAt(left), s.agreed
+	a := s.open(in).finalised()
+	p := a.payment(coins{in}, nil)
+	a.ends(p, protocol.Confirmed)
+	a.SetTopology(keeping(kept, began-100*kept))
+	expectAt := func(until int64, want protocol.Answer) {
+		for ; s.agreed < until; s.agreed = began + int64(s.now/time.Second) {
+			s.settle(a)
+		}
+		a.expectOutcome(p, want)
+	}
+	expectAt(p.Expiry+kept-kept/8, protocol.Confirmed)
+	expectAt(p.Expiry+kept+kept/4, protocol.Pruned)
+}
