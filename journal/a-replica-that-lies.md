@@ -26,3 +26,6 @@ It does not show that honest replicas must accept a payment or an order that nob
 We keep the last. None of the others was built. Stamps take the validators, which face the providers, out of what must be trusted. [The page on security](../docs/security.md) says what an audit can miss.
 
 Two layouts still fall to one theft of another kind: a cluster with no checkers, and a site whose validator and checker share a host. We do not refuse them, since every upgraded cluster begins as the first, and any with five hosts is the second.
+
+Neither has a cure of its own. Without a checker, only the validator has the coin key, so nobody else can tell that a swap is what its owners signed, and we promise that an upgraded cluster settles payments before it has checkers.
+A site's only host also has a replica of every group, so its thief is the liar above, whichever site's stamps we might require. The expected failures are `TestAStolenValidatorTakesNoCoinBeforeThereAreCheckers` and `TestTheThiefOfASitesOnlyHostMakesNoMoney`.

@@ -24,11 +24,6 @@ The new time must be past every expiry that the old cluster admitted, so it need
 The times in claims and records give no such bound: the cluster may have run on after either. The cure is to let the new cluster's first three clocks end the lost span, which needs a new level.
 `TestAClockThatIsAheadDoesNotSetARestoredClustersTime` shows it.
 
-The lead of one window opens time locks early, which `TestNoTimeLockOpensEarlyAfterARestore` shows.
-
-| option | cost |
-|---|---|
-| `fetch`, or the new cluster, waits until the window has passed. | Five more minutes without any payment. A merchant cannot capture meanwhile either, so a deadline in those minutes is still missed. |
-| Validators hold back payments that use a time lock, until their hosts' clocks reach it. | Validators read no clock today. A merchant's time to capture still ends early. |
+The lead of one window [ends deadlines early](bugs/1300-time-locks-after-a-restore.md).
 
 Taking the time from complete logs [was built, and undone](bugs/1046-build-is-dated-ahead.md).

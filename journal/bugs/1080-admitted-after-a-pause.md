@@ -1,6 +1,6 @@
 # 1080. A paused coordinator confirms payments long after their expiry
 
-Mended, but for short pauses beside slow links. 2027-01-09.
+Mended. 2027-01-09.
 
 ## How it showed
 
@@ -26,4 +26,11 @@ After a pause, payments wait for one more exchange of heartbeats. They also wait
 The tester's script holds: all 100 late captures expired. A host whose monotonic clock stands still during the pause, as some suspended machines' do, was not tried.
 
 A second tester made the links slow, mended them, and then paused the coordinators for 4.5 s. Captures that were 4 s late were confirmed, in three runs of three, since the slack takes a minute to fade.
-That is open, and `TestAPauseSoonAfterSlowLinksHidesNoTime` shows it. The cure is to give no slack to a heartbeat that may be from before our own last pause. It would cost a round trip on slow links, and was not built.
+
+## The second fix
+
+The leader now also works out what the other clocks have probably reached. An echo bounds its heartbeat's age, which gives an earliest and a latest agreed time. The leader takes its own clock if that lies between them, and else the latest.
+A new payment that has expired by that time rests until log time says so too. That decides nothing, so a wrong guess costs only time, and two wrong clocks move it by a round trip at most.
+
+Giving no slack to heartbeats from before a pause would have left the seconds that slow links hide without any pause.
+The tests are `TestAPauseSoonAfterSlowLinksHidesNoTime` and `TestNoPaymentIsAdmittedAfterItsExpiryByOldHeartbeats`. A payment that comes just after its expiry, and used to get in, now expires.

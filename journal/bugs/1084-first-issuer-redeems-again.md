@@ -1,6 +1,6 @@
 # 1084. The first issuer can redeem after it has been replaced
 
-Mended in part. 2027-01-09. It was K42, which an attack on format 3 found.
+Mended from level 2 on. 2027-01-09. It was K42, which an attack on format 3 found.
 
 ## How it showed
 
@@ -19,10 +19,10 @@ Barring format 1 as soon as any successor has been expected would be simpler. Bu
 
 The first change of issuer cannot be called off while a coordinator is out of reach. If the first holders have returned, only an upgraded wallet can prepare their redeems.
 
-## What is left
+## A group that has seen no such order
 
-A group that has confirmed none of those orders does not know of the succession. It takes the redeem if the map expects the first issuer again. That needs a cluster below level 2, or an operator who changes the map without this release's command.
-`TestTheFirstIssuerRedeemsNothingAtAnyHome` shows it. The cure is for the groups to tell one another, before the succession is called confirmed.
+It took the redeem if the first issuer was expected again by another program than this release's. Groups now [tell one another](1090-stolen-leader-mints-for-a-former-issuer.md) within two seconds (`TestTheFirstIssuerRedeemsNothingAtAnyHome`).
+Below level 2 no log can hold that, and a succession from then is told of only once a later order has settled.
 
 ## Attack
 

@@ -1,12 +1,22 @@
 # 1093. A validator whose keys and map have both gone back spoils an audit
 
-Open. 2027-01-09. It is K106, which a review found by reading.
+Mended. 2027-01-09. It is K106, which a review found by reading.
 
 ## How it shows
 
 Until it hears of the new map, such a validator tallies hashes whose key it lacks. The audit then says that two sites read differently. `TestAValidatorWhoseKeysAndMapAreBothOldTalliesNothing` shows that it tallies.
 
-## Why it is open
+## Fix
 
-No cure was built, for lack of time. The request and the answer should each say how many versions their sender knows, so that either side can stand back. That revises two messages.
-Ignoring a tally that has unreadable hashes needs no new format, but would hide real damage.
+A request for a tally, and its answer, say which version of the coin key their sender's map has. A reader that lacks it stands back. If the auditor itself was behind, and some hashes were unreadable, it says "try again".
+Earlier releases skip the field, so it needs no level. The second test is `TestAValidatorWhoseKeysAndMapAreBothOldBlamesNoSiteInItsOwnAudit`.
+
+Ignoring every tally that has unreadable hashes would have hidden real damage.
+
+## Cost
+
+A stolen reader can turn an audit that has met unreadable hashes into "try again", except when its site is left out.
+
+## Attack
+
+None yet.

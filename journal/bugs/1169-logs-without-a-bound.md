@@ -26,4 +26,4 @@ The outvoted replica's log grows only while no checkpoint reaches it, and only i
 
 ## A second reading
 
-A second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. Nor is K28 shown to have no cure, since we have not named a promise that waiting would break.
+A second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. For K28, [bug 1303](1303-limits-that-no-rule-removes.md) names the promise that waiting would break.

@@ -24,7 +24,8 @@ A field of `Info` would have been simpler, but released clients compare the site
 
 Once an issuer has been expected, a client makes one more call at its start and every three seconds.
 If it cannot learn the lineage, from validators of an earlier release or in an outage, it pays as before: stopping every payment would be out of proportion to this slip.
-The cluster still confirms such a payment from any other client, since what is valid never changes.
+The cluster still confirms such a payment from any other client, since what is valid never changes, and depends on the bytes alone. That loses nothing: those holders can sign the coin away, as `TestAnIssuersHoldersCanSpendWhatWasPaidToTheirAddress` shows.
+Nor could a cluster refuse every address at which nobody can spend, since a key whose secret is lost looks like any other.
 
 ## Attack
 

@@ -21,7 +21,17 @@ func TestAStolenValidatorTakesNoCoinBeforeThereAreCheckers(t *testing.T) {
 // A site's only host has a replica of every group, so its thief needs no stamp.
 func TestTheThiefOfASitesOnlyHostMakesNoMoney(t *testing.T) {
 	r := newStamping(t)
-	if r.tamper(protocol.Share{Outputs: coins{r.coin(1)}}); !r.balanced() {
+	r.want(r.answersTo(r.stamped(1, checkerA)), protocol.Confirmed)
+	coin, batch := r.coin(1), protocol.BatchID{Term: 1 << 10}
+	orders := protocol.Encode(&protocol.Orders{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Outputs: coins{coin}}}}}})
+	keep := protocol.Encode(&protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{Keep: true}}}}})
+	for _, frame := range [][]byte{orders, keep} {
+		for site := range protocol.Site(protocol.Sites) {
+			r.Deliver(coordinatorA.At(4), protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: site}, frame)
+		}
+		r.World.Run(20 * time.Millisecond)
+	}
+	if r.World.Run(2 * time.Second); !r.balanced() {
 		t.Error("it has made a coin")
 	}
 }

@@ -1,0 +1,30 @@
+# 1300. Time locks open early after a restore
+
+Partly mended. 2027-01-09. It is K23, from a review.
+
+## How it showed
+
+A restored cluster's time starts one window ahead. A clause that was to open within that lead could be used at once.
+
+## Cause
+
+A clause bounds only the expiry, and coordinators judge that by log time.
+
+## Fix
+
+While a restored cluster's time leads by under two windows, validators say "too early" of a payment whose clause has yet to open by their hosts' clocks. The test is `TestNoTimeLockOpensEarlyAfterARestore`.
+
+## Cost
+
+A reservation that is made during the lead has that lead in its deadline, so it can be reclaimed up to one window late.
+
+## What is left
+
+A deadline still passes early, by the lead (`TestNoDeadlinePassesEarlyAfterARestore`). For one within a window of the build that is forced: its capture has an expiry that the old cluster could have admitted, and no such payment may settle.
+For later ones, the cluster's time could stand still until the hosts reach it. That was not built: wallets, released ones too, work out an earlier lead from the time's running at nine tenths, and would call timely payments late.
+
+A deadline that passes in an outage is no bug. "Expired" is final, and goes by three sites' clocks.
+
+## Attack
+
+None yet.
