@@ -21,7 +21,7 @@ On separate machines the kernel and the network added about 3 µs to each node, 
 The second column is from before the kernels for AVX2, with which a validator takes 15 to 17 µs and a checker 13.
 [On separate machines](runs/millions.md) with IFMA, a host with only a validator used 1.15 cores for 60,000 a second, so `init` now allows 4 µs more for that role, and 1 more for a checker. Its figures for leaders held.
 
-The leading site sent 594 bytes a payment. With spread leaders an earlier run gave 205, and `init` takes 230.
+The leading site sent 594 bytes a payment. With spread leaders an earlier run gave 205, and `init` took 230. [Tails](tails.md) have since raised its figures to 680 and 260, which are worked out.
 
 ## Groups
 

@@ -21,7 +21,7 @@ A reservation that is made during the lead has that lead in its deadline, so it 
 ## What is left
 
 A deadline still passes early, by the lead (`TestNoDeadlinePassesEarlyAfterARestore`). For one within a window of the build that is forced: its capture has an expiry that the old cluster could have admitted, and no such payment may settle.
-For later ones, the cluster's time could stand still until the hosts reach it. That was not built: wallets, released ones too, work out an earlier lead from the time's running at nine tenths, and would call timely payments late.
+For later ones, the cluster's time could stand still until the hosts reach it. That was not built: wallets work out an earlier lead from the time's running at nine tenths, and would call timely payments late.
 
 A deadline that passes in an outage is no bug. "Expired" is final, and goes by three sites' clocks.
 

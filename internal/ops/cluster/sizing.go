@@ -42,7 +42,7 @@ var costs = map[protocol.Role]cost{
 }
 
 // sentBytes is what the busiest site sends the others for each payment, whether or not two are lost.
-var sentBytes = map[Placement]float64{Gathered: 600, Spread: 230}
+var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 
 // GroupRate is the most payments a second for each group of a kind, however large the hosts. A replica's
 // logic runs on one goroutine, and this is about half of what that can do, so that a backlog soon clears.

@@ -58,7 +58,7 @@ func (s *Sealer) SealAll(level release.Level, swaps []protocol.Swap) []protocol.
 	sums, seals := make([][sha256.Size]byte, len(swaps)), make([]protocol.Seal, len(swaps))
 	var c wire.Codec
 	for i := range swaps {
-		c.Begin(level, s.mac.Buffer())
+		c.Begin(min(level, release.Guards), s.mac.Buffer()) // the last level that has a name of its own
 		swaps[i].Code(&c)
 		s.mac.Add(&sums[i], c.Written(), nil)
 	}
