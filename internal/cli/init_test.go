@@ -107,7 +107,7 @@ func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 	const sized = " --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32 --host-ifma"
 	for more, complaint := range map[string]string{
 		"":                            "give --rate too",
-		sized + " --leaders gathered": "need 1166 Mbit/s from a site with gathered leaders, or 447 with spread ones, and a site can send 600",
+		sized + " --leaders gathered": "need 1322 Mbit/s from a site with gathered leaders, or 506 with spread ones, and a site can send 600",
 		sized + " --site-mbit 400":    "a site can send 400",
 		sized + " --site-mbit -1":     "above zero",
 	} {
@@ -119,7 +119,7 @@ func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 	if err := execute(t.Context(), "", &out, strings.Fields(line+sized)...); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 20 cores, 56 GiB of memory and 447 Mbit/s", "up to 529 GB"} {
+	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 20 cores, 57 GiB of memory and 506 Mbit/s", "up to 529 GB"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("init did not say %q, but:\n%s", want, &out)
 		}

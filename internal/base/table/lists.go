@@ -36,8 +36,13 @@ func (l *Lists[R]) Append(number int, r R) {
 	to.len++
 }
 
-// At returns a record that has been appended.
-func (l *Lists[R]) At(number int, position uint32) R { return *l.record(number, position) }
+// At returns a record, or zeros if the list is shorter.
+func (l *Lists[R]) At(number int, position uint32) (r R) {
+	if position < l.lists[number].len {
+		r = *l.record(number, position)
+	}
+	return r
+}
 
 func (l *Lists[R]) record(number int, position uint32) *R {
 	offset := uintptr(position) * unsafe.Sizeof(*new(R))
