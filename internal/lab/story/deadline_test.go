@@ -29,6 +29,7 @@ func TestALongerRetentionHoldsThoughTheLeaderHearsOfItLate(t *testing.T) {
 		topology := layout.Topology()
 		topology.Retention = protocol.Retention{Seconds: seconds, From: from}
 		for a.SetTopology(&topology); s.agreed < until; s.agreed = from + int64(s.now/time.Second) {
+			a.submit() // nothing, but an idle leader would prune only now and then
 			a.commit()
 			a.talk(left, right)
 		}
