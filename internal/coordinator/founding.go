@@ -83,6 +83,9 @@ func (f Founding) Outcome(ref protocol.Ref) protocol.Answer {
 	return answer
 }
 
+// Bucket returns the number of a payment's bucket of outcomes, which has room for one payment of each tag.
+func (f Founding) Bucket(ref protocol.Ref) int64 { return f.c.ledger.outcomes.Bucket(ref) }
+
 // JudgeOrder says what an order would change in the supply.
 func (f Founding) JudgeOrder(ref protocol.Ref, bytes []byte) Order { return f.c.judgeOrder(ref, bytes) }
 
@@ -129,6 +132,7 @@ func (f Founding) Finish(s Start, out storage.FS) (storage.Checkpoint, error) {
 	l.goal, l.owners, l.moves, l.needsStamps = s.Goal, s.Owners, nil, s.NeedsStamps
 	l.time, l.audits, l.termsSkipped, l.supply = s.Time, 0, 0, supply{f.Supply()}
 	l.batches, l.admitted, l.waiting = nil, hot.Map[payment]{}, hot.Map[*waiting]{}
+	l.holders, l.skipped = nil, 0 // a succession that another group had told of may be lost
 	l.outcomes.SealBefore(s.Time)
 	l.record = witness.NewRecord(f.c.Self, f.c.Log, &f.c.out)
 	if err := l.record.Begin(witness.Request{Level: release.Newest}); err != nil {
