@@ -1,20 +1,34 @@
 package protocol
 
-import "kestrel.example/kestrel/internal/protocol/wire"
+import (
+	"kestrel.example/kestrel/internal/protocol/release"
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
 
 // A Trial makes an empty request as large as one that has had no answer. The leader does no work for it, and echoes it at
 // once in a [Leading], which is thereby as large. So a trial tells a request that is lost from one that has to wait.
 // The zero value is no trial.
 type Trial struct {
-	Bytes  int // of padding, and at most [JumboBytes]
+	Bytes  int // of padding, and at most [MaxTrialBytes]
 	Serial uint64
 }
 
+// MaxTrialBytes returns the size of the largest trial that may be sent at a level. From [release.Guards] on, no validator's request is larger.
+func MaxTrialBytes(level release.Level) int {
+	if level < release.Guards {
+		return JumboBytes
+	}
+	return len(padding)
+}
+
+// padding is only ever read.
+var padding [1 << 20]byte
+
 // Code writes or reads the trial, and its padding.
 func (t *Trial) Code(c *wire.Codec) {
-	if wire.UpTo(c, &t.Bytes, JumboBytes); t.Bytes > 0 {
+	if wire.UpTo(c, &t.Bytes, len(padding)); t.Bytes > 0 {
 		wire.Number(c, &t.Serial)
-		c.Fixed(make([]byte, t.Bytes))
+		c.Sized(new(padding[:t.Bytes]), t.Bytes)
 	}
 }
 

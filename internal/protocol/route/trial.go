@@ -6,25 +6,37 @@ import (
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // Answers to some requests say nothing of others, which may be larger or of another kind. And a request that is overdue
 // may be lost, or may only be waiting, as for a coin that is locked. So a validator then sends a [protocol.Trial]
 // that is like it. If no echo comes, the trial goes by way of all five replicas. One that brings the echo carries the
 // traffic from then on. If none does, the followers have seen that for themselves, and tell their leader.
+//
+// A large trial could fill a thin link. So the first is at most a jumbo packet, and a larger one follows only if that was echoed at once.
 
 // A trial is of one kind of request to one group.
 type trial struct {
 	protocol.Trial // that is under way, or zero
 	kind           protocol.Kind
-	largest        int           // of the frames that have been sent since one as large was echoed
+	largest        int           // of the frames that have been sent since a trial that stood for them was echoed
+	mayBeLarge     bool          // the last one was small, and was echoed at once
 	since          time.Duration // when it began, or else when the last one passed
 	timer          pace.Timer
 }
 
-// Sent notes a request that has been sent to a group.
-func (t *Table) Sent(group uint16, frame []byte) {
-	r, kind, bytes := t.route(group), protocol.KindOf(frame), min(len(frame), protocol.JumboBytes)
+// wanted returns the size of a trial that would begin now.
+func (k *trial) wanted() int {
+	if k.mayBeLarge {
+		return k.largest
+	}
+	return min(k.largest, protocol.JumboBytes)
+}
+
+// Sent notes a request that has been sent to a group, at a level.
+func (t *Table) Sent(group uint16, frame []byte, level release.Level) {
+	r, kind, bytes := t.route(group), protocol.KindOf(frame), min(len(frame), protocol.MaxTrialBytes(level))
 	for i := range r.kinds {
 		if k := &r.kinds[i]; k.kind == kind {
 			k.largest = max(k.largest, bytes)
@@ -40,14 +52,14 @@ func (t *Table) Overdue(now time.Duration, group uint16) {
 	r.tryUntil = now + timing.GiveUp + r.muteAfter() // each change of way sends the requests again, so the next may be given up unrepeated
 	for i := range r.kinds {
 		k := &r.kinds[i]
-		if k.largest <= k.Bytes || k.Bytes == 0 && now-k.since < r.muteAfter() {
+		if k.wanted() <= k.Bytes || k.Bytes == 0 && now-k.since < r.muteAfter() {
 			continue
 		}
 		if k.Bytes == 0 {
 			k.since, k.timer = now, pace.Timer{}
 		}
 		r.serial++
-		k.Trial = protocol.Trial{Bytes: k.largest, Serial: r.serial}
+		k.Trial = protocol.Trial{Bytes: k.wanted(), Serial: r.serial}
 	}
 }
 
@@ -59,7 +71,7 @@ func (t *Table) sendTrials(now time.Duration, group uint16, send func(protocol.N
 	for i := range r.kinds {
 		k := &r.kinds[i]
 		if now >= r.tryUntil {
-			k.Trial = protocol.Trial{}
+			k.Trial, k.mayBeLarge = protocol.Trial{}, false
 		}
 		if k.Bytes == 0 {
 			continue
@@ -87,9 +99,10 @@ func (r *route) echoed(now time.Duration, from protocol.Site, echo protocol.Tria
 			continue
 		}
 		if better = from != r.via && now-max(k.since, r.excusedAt) > r.muteAfter(); better || from == r.via {
-			if k.largest <= k.Bytes {
+			if k.wanted() <= k.Bytes {
 				k.largest = 0
 			}
+			k.mayBeLarge = k.Bytes <= protocol.JumboBytes && now-k.since < r.lostAfter()
 			k.Trial, k.since = protocol.Trial{}, now
 		}
 	}
