@@ -1,0 +1,23 @@
+# 1346. A bit that flips in a timer while it is in use stops a leader's work
+
+Partly mended. 2027-01-09. K77, which the guarantees admitted. No answer was wrong.
+
+## Cause
+
+A leader's timers and counters are summed between its steps, so a flip during a step passes for a change. If that put the time of the last batch far ahead, no batch was ever due again.
+
+## Fix
+
+A `pace.Timer` whose last time is in the future is due. That covers batches, replies and ticks, in every kind of node. `TestNoFlippedBitStopsATimer` flips each bit, and 28 of them fail without the fix.
+
+## Cost
+
+None.
+
+## What is left
+
+Counters, and times that are not in such a timer. Each would need a second copy; see [bug 1171](1171-faults-of-replicas-that-stay-open.md). `TestAFlippedBitInTheBytesInFlightStopsNoPayments` is expected to fail.
+
+## Attack
+
+Nobody has attacked the fix yet.
