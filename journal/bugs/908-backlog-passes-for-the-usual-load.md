@@ -1,6 +1,6 @@
 # 908. A backlog passes for the usual load, and a burst costs three leaders
 
-Open. 2027-01-09. X34 in the list of 1bac1a95. No answer was wrong.
+Mended. 2027-01-09. X34 in the list of 1bac1a95. No answer was wrong.
 
 ## How it showed
 
@@ -17,6 +17,12 @@ In 4c53ec06, payments that wait for the processor were a backlog too, by the sam
 
 But `TestTheClusterRecoversFromEachNamedFault/one-port` failed with it, and passes without: two seconds after the leaders' return the p99 was 644 ms, where 500 is allowed.
 That is [bug 640](640-slow-drain-after-a-return.md), whose one seed any change of timing moves by 200 ms. We did not measure whether the fix makes that worse on average.
-Trying forms until that seed passes would prove nothing, so the fix is undone until 640 is mended.
+Trying forms until that seed passes would prove nothing, so the fix was undone until 640 was mended.
 
-`TestABacklogForTheProcessorCostsNoLeader` shows the bug. That seed's longest wait, of 5.2 s, comes before the hand-overs, and was 5.4 s with the fix.
+## Fix
+
+Payments count as waiting whether a window or the processor holds them back, and one rule tells a backlog from either.
+`TestABacklogForTheProcessorCostsNoLeader` and `TestNoLeaderIsHeldToTheRateAtWhichItsProcessorClearsABacklog` fail without that.
+In the first 45 seeds of `sim --fault burst`, none failed before or after, and the mean of the longest waits is the same.
+
+That seed still has waits of about 5 s. Its burst brings nearly five seconds of the processors' work in two, so no order could answer all of it within two more.

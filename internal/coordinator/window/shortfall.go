@@ -37,10 +37,13 @@ func (q *Queue[T]) Received(bytes int) { q.shortfall.received += bytes }
 // utmost returns the most that a leader could be held to, in bytes a second, if none had fallen short.
 func (q *Queue[T]) utmost() float64 { return max(float64(q.config.RatedPerSecond), q.usual) }
 
+// crowded reports whether payments have waited for the processor ever since the last batch.
+func (q *Queue[T]) crowded() bool { return q.conditions.Crowded > 0 && !q.shortfall.emptied }
+
 // expected returns what this leader is held to. One that cannot read all that it is offered does not know how much that is.
 func (q *Queue[T]) expected() float64 {
 	most := max(q.utmost()-q.shortfall.discount, 0)
-	if q.conditions.Crowded > 0 && !q.shortfall.emptied {
+	if q.crowded() {
 		return most
 	}
 	return min(most, max(q.shortfall.offered, q.usual))
@@ -52,8 +55,12 @@ func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
 	s.offered *= math.Exp(-float64(elapsed) / float64(offeredMemory))
 	elapsed = min(elapsed, 2*timing.Tick)
 	s.discount *= math.Exp(-float64(elapsed) / float64(20*usualMemory))
+	enough := 0.75 * max(expected, 1)
+	if jammed == 0 && q.crowded() {
+		enough = max(enough, min(s.before, expected))
+	}
 	worth := func(bytes int) time.Duration {
-		return time.Duration(min(float64(bytes)/(0.75*max(expected, 1)), 1) * float64(time.Second))
+		return time.Duration(min(float64(bytes)/enough, 1) * float64(time.Second))
 	}
 	switch {
 	case jammed != 0:

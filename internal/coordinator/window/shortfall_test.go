@@ -127,3 +127,14 @@ func TestABurstWithinTheRatingCostsNoLeader(t *testing.T) {
 		}
 	}
 }
+
+// No window holds anything back, since the processor takes in no more than the paths carry.
+func TestNoLeaderIsHeldToTheRateAtWhichItsProcessorClearsABacklog(t *testing.T) {
+	r := warmRig(1)
+	usual := r.senders[0].Legacy().Usual
+	r.crowded = 50_000
+	r.offer(15_000, 8*time.Second)
+	if now := r.senders[0].Legacy().Usual; now > usual {
+		t.Errorf("the usual load was %d bytes a second, and the backlog has made it %d", usual, now)
+	}
+}

@@ -25,3 +25,22 @@ func TestNoiseBetweenTheFollowersAddsNothingToTheQueue(t *testing.T) {
 		t.Errorf("the link's queue reached %v, and %v without the noise", noisy, calm)
 	}
 }
+
+// Bug 119.
+func TestNoStepAmidLossWaitsForItsWindows(t *testing.T) {
+	for seed := range uint64(200) {
+		if wait := stepAmidLoss(seed); wait > time.Second {
+			t.Fatalf("with seed %d a payment waited %v, on paths that have no queue", seed, wait)
+		}
+	}
+}
+
+// Bug 1346.
+func TestAFlippedBitInTheBytesInFlightStopsNoPayments(t *testing.T) {
+	r := warmRig(1)
+	q := r.senders[0]
+	q.paths[0].flying ^= 1 << 40
+	if r.offer(1000, 10*time.Second); q.Holding() && q.Short() == 0 {
+		t.Error("payments wait, and the leader does not make way")
+	}
+}
