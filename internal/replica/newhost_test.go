@@ -84,3 +84,32 @@ func TestANewHostThatHasTheVoteOutlastsAPassingReadError(t *testing.T) {
 	m.followTheRealMap()
 	g.awaitProgress(30 * time.Second)
 }
+
+// Bug 1347. The map has lost its majority too, so it never puts the new host in service. That alone has what d and e missed.
+func TestTwoSitesCatchUpFromANewHostThatIsNotInService(t *testing.T) {
+	for name, missed := range map[string]time.Duration{"its log": time.Second, "its checkpoint": 30 * time.Second} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				m, heal := swapWithoutDAndE(t, seed)
+				g := m.g
+				g.crash(m.from)
+				g.Run(missed)
+				g.crash(g.a, g.b)
+				heal()
+				g.awaitProgress(10 * time.Second)
+			})
+		}
+	}
+}
+
+// Bug 1347. Without the new host, no replica hears enough peers to tell how slow the links are.
+func TestANewHostThatIsNotInServiceMakesAMajorityOnSlowLinks(t *testing.T) {
+	m, heal := swapWithoutDAndE(t, 1)
+	g := m.g
+	heal()
+	g.Run(3 * time.Second)
+	g.crash(m.from, g.a, g.b)
+	g.Latency = func(_, _ protocol.Node) time.Duration { return time.Second }
+	g.Run(10 * time.Second)
+	g.awaitProgress(30 * time.Second)
+}

@@ -80,7 +80,7 @@ func (c *earlyCommit) wanted(at logState) (sites protocol.SiteSet) {
 	leader, quickest := at.leader.Site(), peers.Never
 	for p := range v.Others {
 		acks := p.Term == at.term && p.HasLeader && !p.Leads && p.Voter && !p.Recovering && !p.CatchingUp
-		way := p.LeaderTrip + c.trips[p.Site]
+		way := p.LeaderTrip + c.trips[p.Host]
 		if !c.published.WantsAcks.Has(p.Site) {
 			way += switchMargin
 		}

@@ -83,7 +83,7 @@ func (c *Config) nextChange(r *replication) (change, bool) {
 		// A replica's new host is made a voter only once the map says that its move cannot be called off.
 		if other := v.OtherHost(p.Site); answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
 			p = other
-		} else if p.Moving {
+		} else if p = &v.Peers[p.Site]; p.Moving {
 			continue
 		}
 		switch learner := v.Members.Learners[p.Site]; {

@@ -15,6 +15,8 @@ import (
 //
 // Entries that are passed on are taken as those of a pull are, and are acknowledged to the leader as usual. It is not done at other
 // times, since a lost packet then holds up two followers, and since a leader with a thin link should be replaced.
+// It also adds work for the very two followers on which commits wait. If their processors are busy, the group then carries less than its
+// usual load. So it is not done after a sound leader has handed over either, whose small backlog any link soon clears.
 
 // Entries are passed on for leastPassing into a term, and then while the leader's link has a queue of fullLink, up to mostPassing.
 const leastPassing, mostPassing, fullLink = timing.GiveUp, 3 * timing.Recover, timing.Tick / 2
@@ -33,7 +35,7 @@ func newPassing(v *peers.Table) passing {
 // due is false while nothing commits, since those who pass entries on may be the cause.
 func (p *passing) due(n *Node) bool {
 	v := n.Table
-	if v.Now >= min(p.until, n.roleAt+mostPassing) {
+	if n.hard.Term == n.calmTerm || v.Now >= min(p.until, n.roleAt+mostPassing) {
 		return false
 	}
 	if v.FollowerTrip() > p.idleTrip+fullLink {
@@ -83,7 +85,7 @@ func (r *replication) passers() (near []*peers.Peer) {
 		return nil
 	}
 	for p := range v.Others {
-		if p.Voter && v.Heard(p, timing.Repeat) && v.InTouch(p) {
+		if p.Voter && p.Host == protocol.Host(p.Site) && v.Heard(p, timing.Repeat) && v.InTouch(p) {
 			near = append(near, p)
 		}
 	}

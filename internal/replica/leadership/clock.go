@@ -3,6 +3,7 @@ package leadership
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
@@ -16,8 +17,10 @@ type clock struct {
 	tickAt    time.Duration    // when the next tick is due
 	stalls    [3]time.Duration // how late the last ticks were; we report the least, since one late tick means nothing
 	stalledAt time.Duration    // when a stall of this replica last ended
-	slack     slack
-	noise     noise
+	// loneStallAt is the same for a stall that followed a longer time of running. The others are the replica's usual state, and so part of its round trips.
+	loneStallAt time.Duration
+	slack       slack
+	noise       noise
 }
 
 // look takes a fresh input. Every exported method that reads the input begins with it.
@@ -27,12 +30,15 @@ func (s *clock) look() { *s.view = s.input() }
 func (s *clock) tick(next time.Duration) {
 	v := s.view
 	if s.stalled() {
+		if s.tickAt-s.stalledAt >= min(v.Now-s.tickAt, timing.Failover) {
+			s.loneStallAt = v.Now
+		}
 		s.stalledAt = v.Now
 		s.noise.add(v.Now-s.tickAt, v.Now)
 	}
 	s.stalls = [...]time.Duration{min(v.Now-s.tickAt, peers.HeartbeatInterval), s.stalls[0], s.stalls[1]}
 	s.tickAt = next
-	s.slack.sample(v, s.stalledAt)
+	s.slack.sample(v, s.loneStallAt)
 }
 
 // stalled reports whether the tick that is due is so late that we must have been stopped.

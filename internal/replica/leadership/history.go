@@ -35,7 +35,7 @@ type leaderTerm struct {
 // settle is told whether the leader is now behind, or blamed.
 func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
-	s.patience.sample(v.Now, late)
+	s.patience.sample(v, late)
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}

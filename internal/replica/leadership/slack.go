@@ -9,26 +9,24 @@ import (
 )
 
 // Every timeout that waits for another site follows one measured time: the round trip of the quickest majority, and a write.
-// Each replica tells its own in its heartbeats, and all go by the least, since that one could lead promptly. A long one fades steadily.
+// Each replica tells its own in its heartbeats, and all go by the least, since that one could lead promptly. A long one fades
+// steadily, and is forgotten once there has been none for steadyTime.
 //
 // The timeouts of this package suit round trips of up to a little over electionTimeout, and writes within the allowance.
 // With longer ones every leader would be unseated before it had answered anybody, so slack is added to them.
 // A silence gets none for slow disks, since heartbeats wait for no disk.
 type slack struct {
 	peak, peakAt  time.Duration // of our own round trips
+	longAt        time.Duration // when ours last called for slack
 	trip, write   time.Duration // of the group
 	agreed, disks time.Duration // what those two call for
 }
-
-// writesAllowed is for how many writes the slack of the disks leaves room. An entry that just misses a write waits for two,
-// and each may take twice as long as is usual.
-const writesAllowed = 4
 
 // suitedTrip is the longest round trip that calls for no slack.
 const suitedTrip = electionTimeout + suspectAfter
 
 // canVote reports whether a replica could use a vote, if it has one, without the help of a leader or an operator.
-func canVote(h *peers.Heartbeat) bool { return !h.Barred && !h.Hung() }
+func (v *Input) canVote(h *peers.Heartbeat) bool { return !h.Barred && !v.Hung(&h.Log) }
 
 // RoundTrip returns the time of the quickest majority's round trip and a write, or zero if that has never been measured.
 func (s *clock) RoundTrip() time.Duration { return s.slack.trip + s.slack.write }
@@ -59,7 +57,7 @@ func (s *slack) own(now time.Duration) time.Duration {
 }
 
 // sample goes by our quickest majority, so that two slow sites delay no failover. It
-// leaves out round trips that span a stall of our own, and those so long that they were outages.
+// leaves out round trips that span a lone stall of our own, and those so long that they were outages.
 func (s *slack) sample(v *Input, stalledAt time.Duration) {
 	measured := func(p *peers.Peer) bool {
 		return p.RoundTrip > 0 && p.RoundTrip < maxSlack && p.HeardAt > stalledAt+peers.HeartbeatInterval && v.Heard(p, peers.TouchTimeout)
@@ -75,21 +73,25 @@ func (s *slack) sample(v *Input, stalledAt time.Duration) {
 		trip := trips[protocol.Majority-2]
 		// A near site that cannot vote makes no majority quick. If no majority can vote just now, we go by all that we hear.
 		votersWithin := func(limit time.Duration) bool {
-			return v.Quorum(canVote(v.Own), func(p *peers.Peer) bool { return measured(p) && canVote(&p.Heartbeat) && p.RoundTrip <= limit })
+			return v.Quorum(v.canVote(v.Own), func(p *peers.Peer) bool { return measured(p) && v.canVote(&p.Heartbeat) && p.RoundTrip <= limit })
 		}
 		if i := slices.IndexFunc(trips, votersWithin); i >= 0 && trips[i] > suitedTrip {
 			trip = max(trip, trips[i])
 		}
-		if trip = min(trip, suitedTrip+maxSlack/2); trip > s.own(v.Now) {
+		if trip > suitedTrip {
+			s.longAt = v.Now
+		}
+		over := s.own(v.Now) > suitedTrip && v.Now-s.longAt > steadyTime
+		if trip = min(trip, suitedTrip+maxSlack/2); trip > s.own(v.Now) || over {
 			s.peak, s.peakAt = trip, v.Now
 		}
 	}
 	s.trip, s.write = s.own(v.Now), v.MajorityWriteTime(&v.Own.Log)
 	for p := range v.Others {
-		if p.MajorityTrip > 0 && p.Voter && canVote(&p.Heartbeat) && v.Heard(p, peers.TouchTimeout) {
+		if p.MajorityTrip > 0 && p.Voter && v.canVote(&p.Heartbeat) && v.Heard(p, peers.TouchTimeout) {
 			s.trip = min(s.trip, p.MajorityTrip)
 		}
 	}
 	s.agreed = slackFor(s.trip)
-	s.disks = min(max(writesAllowed*(s.write-allowance), 0), maxSlack)
+	s.disks = min(max(peers.WritesAllowed*(s.write-allowance), 0), maxSlack)
 }

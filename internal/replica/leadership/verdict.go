@@ -122,7 +122,7 @@ func (s *verdict) Slow() bool {
 func (s *verdict) ownFitness() peers.Fitness {
 	v, fitness := s.view, s.fitness
 	switch {
-	case v.Own.Hung(): // it stands last, even behind those that have failed
+	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
 	case s.wasSlow, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)

@@ -36,8 +36,15 @@ type Log struct {
 	Throughput int
 }
 
-// Hung reports whether the sender follows, and has been saving or applying one entry for so long that it counts as down.
-func (l *Log) Hung() bool { return !l.Leads && l.Delay >= TouchTimeout }
+// WritesAllowed is for how many writes a timeout leaves room. An entry that just misses a write waits for two,
+// and each may take twice as long as is usual.
+const WritesAllowed = 4
+
+// HangTimeout returns for how long a replica may save or apply one entry before it counts as down. One that is no slower than most never does.
+func (t *Table) HangTimeout() time.Duration { return max(TouchTimeout, WritesAllowed*t.WriteTime) }
+
+// Hung reports whether a replica follows, and has passed [Table.HangTimeout].
+func (t *Table) Hung(l *Log) bool { return !l.Leads && l.Delay >= t.HangTimeout() }
 
 // KeepsUp reports whether a peer follows us, as the leader, and is not far behind.
 func (t *Table) KeepsUp(p *Peer, own *Log) bool {
