@@ -24,10 +24,11 @@ type scene struct {
 
 // A setting has the load's share of the capacity, and what else differs from a recovery run.
 type setting struct {
-	load   float64
-	shards int
-	rating float64 // as a multiple of the capacity, if it is wrong; below zero for none
-	quiet  bool    // the load begins at a fiftieth of its rate
+	load       float64
+	shards     int
+	rating     float64 // as a multiple of the capacity, if it is wrong; below zero for none
+	quiet      bool    // the load begins at a fiftieth of its rate
+	processors bool    // are scarce, and the links are not
 }
 
 // stage plays a scene with one coordinator and with two.
@@ -41,7 +42,7 @@ func stage(t *testing.T, set setting, play func(s scene)) {
 			defer r.Close()
 			r.result.Recovery = &Recovery{Load: set.load}
 			layout := protocol.Layout{Validators: 1, Coordinators: coordinators, Shards: max(set.shards, 2), PartBits: 6}
-			s := scene{T: t, run: r, capacity: capacity{rate: rate, layout: layout, validators: 8 * rate}}
+			s := scene{T: t, run: r, capacity: capacity{rate: rate, layout: layout, processors: set.processors, validators: 8 * rate}}
 			p := s.capacity.plan()
 			if p.coins = 40_000; set.rating != 0 {
 				p.ratedRate = int(max(set.rating, 0) * rate)
