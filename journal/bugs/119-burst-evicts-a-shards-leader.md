@@ -71,3 +71,5 @@ A second reader made the 600 random runs above, before the last rule was added. 
 
 The reader ran the milder 600 again on the fix as it landed, which gave the figures under Cost. The worst single change was from 0.2 to 4.7 s, on a path with a fifth to spare that held up a tenth of its flights.
 Both new tests fail with the old windows. The reader had too few cores to repeat the burst on real processes.
+
+`TestNoStepAmidLossWaitsForItsWindows` shows that cost (K98), and is expected to fail.

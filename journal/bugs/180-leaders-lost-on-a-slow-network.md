@@ -44,3 +44,9 @@ With [timeouts that follow the round trip](../one-verdict.md), the test's seed t
 | in all | 31.2 |
 
 The first three rows took 14.7 s in the trace. The rest is calculated. So no timeout could reach 30 s: only fewer rounds could, and this is a floor of the design.
+
+## 2027-01-09: an election without pre-votes
+
+We built the one round that elections can spare. On slow links, the first in turn asked for votes at once if all heartbeats already showed no leader and no longer log.
+In 20 seeds the mean wait fell from 34.2 to 31.7 s, and 19 still passed 30 s, where all had. That ends no miss, and would let old heartbeats unseat a leader, so we did not keep it.
+After the election, the inquiry and the retry alone take 19 s.

@@ -54,3 +54,6 @@ A load that lasts, and that the rating allows but the links do not, still costs 
 ## Tests
 
 `TestABurstEvictsNobody` is unchanged. `TestABurstWithinTheRatingCostsNoLeader`, `TestAFullLinkIsKeptBusyWithinWhatItsRouterHolds` and `TestOnlyAQueueOfTheLeadersOwnMakesItsLinkFull` are new. The bound on padding has no test of its own.
+
+`TestALastingLoadThatOnlyTheRatingAllowsCostsNoLeader` shows the one hand-over, and is expected to fail. It needs a step from idle: from a steady load, five seconds of twice what the links carry cost none.
+A leader that was idle cannot tell that all links are too small from its own having thinned, which `TestALeaderThatBecameThinWhileItWasQuietIsReplaced` makes it act on. Only a change of leader shows which it is.

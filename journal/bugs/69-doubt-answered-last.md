@@ -52,3 +52,7 @@ None was found: a new payment is held for a second at most, and every backlog ge
 
 Another reader ran 150 random outages in the sender's model, of 1 to 48 s, in which the sites said "unavailable", "shard stalled", "overloaded" or nothing, in any order.
 At 200 to 4,000 payments a second, with the load going on, falling or ending, every payment from before the outage was answered within 0.9 s of its end, and the whole backlog within 5.5 s.
+
+## 2027-01-09
+
+`TestPaymentsThatCameDueInAnOutageAreAnsweredInTime` shows the backlog that is calculated above (K91), and is expected to fail.

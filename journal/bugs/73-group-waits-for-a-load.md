@@ -38,3 +38,8 @@ The rule about what proves a replica needless is held by none of the three. The 
 `TestOnlyTheCommitOfAnEntryThatWeLackShowsThatWeAreNotNeeded` now holds that rule, and has a planted bug.
 
 Random faults then showed a case in which a group still waits for the load. That is [bug 115](115-load-beside-a-lost-lane.md).
+
+## 2027-01-09
+
+Nothing can commit before a majority holds the log, so links that need over 30 s for that break the promise in any system (K86). `TestAMajorityThatHasMuchToFetchDecidesInTime` is expected to fail.
+The case of [bug 238](238-leader-pushed-a-long-uncommitted-end.md) now takes 14.4 s, where the leader's link needs 12 for four copies.

@@ -20,3 +20,6 @@ So after a minute of changes, groups skip every second turn, and all skip the sa
 
 After a fault at three or more sites that has lasted over a minute, the two that stay faulty may be named one after the other, for 5 s each. Payments can then wait for a little over 10 s.
 No order of the sites avoids that with twelve changes a minute. On slow disks a leader is still kept for longer than a turn, and we have not tried those with this fault.
+
+`TestGroupsMeetInTimeAfterMinutesOfBlame` shows the first, and is expected to fail. With twelve changes a minute, two turns in a row last ten seconds on average, and any two sites may be the faulty ones.
+[Bug 1340](1340-groups-miss-their-turns.md) mends the second.
