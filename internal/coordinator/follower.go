@@ -154,7 +154,7 @@ type Script struct {
 func (s *Script) Move(r, from, to uint16) (entries [][]byte) {
 	for _, c := range []*change{
 		{goal: protocol.Goal{Number: 2, Shards: []uint16{from, to}, Coordinators: 1}},
-		{begun: []protocol.Move{{Number: 1, From: from, To: to, Ranges: []uint16{r}}}, ended: []ending{{from, true}}},
+		{begun: []protocol.Move{{Number: 1, From: from, To: to, Ranges: []uint16{r}}}, ended: []ending{{source: from, done: true}}},
 	} {
 		e := entry{request: witness.Request{Level: release.Newest}, time: s.time, change: c}
 		entries = append(entries, e.encode())
