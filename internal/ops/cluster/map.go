@@ -129,6 +129,23 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	return m, nil
 }
 
+// LastKnown returns a node's last copy of the map, even if a retired authority signed it, or else nil. That is good only for saying that the node has no more use.
+func (c *Cluster) LastKnown(node protocol.Node) *clustermap.Map {
+	text, textErr := c.UncheckedCopy(node)
+	trust, err := c.Trust()
+	if errors.Join(textErr, err) != nil {
+		return nil
+	}
+	m, _ := Notary{c.Genesis.Network, trust.WithRetired()}.DecodeCopy(text, nil) // which gives nil with an error
+	return m
+}
+
+// WasRemoved reports whether a node's own directory says that it has been removed or moved away, and not revoked.
+func (c *Cluster) WasRemoved(node protocol.Node) bool {
+	m, generation := c.LastKnown(node), c.generation(node)
+	return m != nil && !m.Knows(node, generation) && !slices.Contains(m.Revoked, node.Serial(generation))
+}
+
 // UncheckedCopy returns the text of a node's last copy of the map.
 func (c *Cluster) UncheckedCopy(node protocol.Node) ([]byte, error) {
 	return readCopy(c.nodeFile(node, ""))

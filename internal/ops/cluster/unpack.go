@@ -274,9 +274,9 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 	for _, node := range c.NodesHere() {
 		for _, generation := range c.Wanted(node) {
 			c.RunAs(node, generation)
-			m, unread := c.ReadMap(node)
+			m := c.LastKnown(node)
 			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Renewed && n.Dir == NodeDir(node, generation) })
-			if !u.NewTrust || bundled || c.Retired(node) || unread == nil && !m.Knows(node, generation) {
+			if !u.NewTrust || bundled || c.Retired(node) || m != nil && !m.Knows(node, generation) {
 				continue
 			}
 			if _, err := trust.ReadHolder(c.nodeCredentialPath(node)); err != nil {

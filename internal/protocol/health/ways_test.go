@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -34,5 +35,16 @@ func TestValidatorsThatReachNoShardServeNoPayee(t *testing.T) {
 	}
 	if status := s.diagnose(); status.SitesToSpare != 1 || !strings.Contains(fmt.Sprint(status.Problems), "validator-0-a to shard-0-a") {
 		t.Errorf("%d sites are spare, and the problems are %v", status.SitesToSpare, status.Problems)
+	}
+}
+
+func TestTwoFastClocksOfThreeDoNotOutvoteTheThirdAndTheAskers(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	var reports []Report
+	for site, wrong := range []time.Duration{time.Hour, time.Hour, 0} {
+		reports = append(reports, Report{Node: protocol.Node{Site: protocol.Site(site)}, Clock: now.Add(wrong), ReceivedAt: now})
+	}
+	if got := MedianClock(reports); !got.Equal(now) {
+		t.Errorf("the time is %v out", got.Sub(now))
 	}
 }
