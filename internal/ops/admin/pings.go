@@ -100,15 +100,25 @@ type pings map[protocol.Node]*pingRound
 
 type pingRound struct{ pinged, unreached []protocol.Node }
 
-// pingAll has each node ping those that it may come to depend on. Nodes that share a machine take turns, since a ping may open a connection each way.
-func (c *Client) pingAll(ctx context.Context, reports []health.Report, timeout time.Duration) pings {
-	all, trip, begun := pings{}, medianTrip(reports), map[string]int{}
-	var pinging sync.WaitGroup
+// pingTurns returns how long each report's node should wait to ping. Those that share a machine take turns, since a ping may open a connection each way.
+func pingTurns(reports []health.Report) (waits []time.Duration) {
+	begun := map[string]int{}
 	for _, r := range reports {
-		own, machine := &pingRound{pinged: r.MayNeed(reports)}, cmp.Or(r.Machine, r.Node.String())
-		wait := time.Duration(max(begun[machine]-pingsAtOnce, 0)) * pingSpacing
+		machine := cmp.Or(r.Machine, r.Node.String())
+		waits = append(waits, time.Duration(max(begun[machine]-pingsAtOnce, 0))*pingSpacing)
+		begun[machine] += len(slices.DeleteFunc(r.MayNeed(reports), r.AlwaysPings))
+	}
+	return waits
+}
+
+// pingAll has each node ping those that it may come to depend on.
+func (c *Client) pingAll(ctx context.Context, reports []health.Report, timeout time.Duration) pings {
+	all, trip := pings{}, medianTrip(reports)
+	var pinging sync.WaitGroup
+	for i, wait := range pingTurns(reports) {
+		r := reports[i]
+		own := &pingRound{pinged: r.MayNeed(reports)}
 		all[r.Node] = own
-		begun[machine] += len(slices.DeleteFunc(slices.Clone(own.pinged), r.AlwaysPings))
 		pinging.Go(func() {
 			sleep.For(ctx, wait)
 			ctx, cancel := context.WithTimeout(ctx, allowFor(pingTimeout, 2*coldTrips, trip)+timeout)

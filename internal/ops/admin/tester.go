@@ -38,11 +38,15 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 	if err != nil || len(validators) == 0 || time.Since(t.passedAt) < t.Every && m.Diagnose(reports).Settling {
 		return m, reports, err
 	}
+	var testing sync.WaitGroup
+	var pings pings
+	testing.Go(func() { pings = t.pingAll(ctx, reports, timeout) })
+	lastTurn := slices.Max(pingTurns(reports)) // before which the pings' handshakes could make test payments late
+	sleep.For(ctx, lastTurn)
 	trip := medianTrip(reports)
 	limited, cancel := context.WithTimeout(ctx, testInterval+allowFor(timing.Settle, testTrips, trip)+timeout)
 	defer cancel()
-	expiry := providersTime(validators).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
-	var testing sync.WaitGroup
+	expiry := providersTime(validators).Add(lastTurn).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
 	var sites protocol.SiteSet
 	for _, r := range validators {
 		shards := clustermap.MaxGroups
@@ -55,7 +59,6 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
-	pings := t.pingAll(ctx, reports, timeout)
 	testing.Wait()
 	pings.addTo(reports)
 	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
