@@ -40,16 +40,16 @@ func (resting) Step() time.Duration                 { return time.Hour }
 func TestOnlyALongJobGetsMoreThreads(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	l, count := newLoop(slog.New(slog.DiscardHandler), func(error) {}), 4
-	l.threads = threads{set: func(n int) { count = n }, used: func() time.Duration { return 0 }, most: count}
-	go l.run(ctx, resting{})
 	for _, c := range []struct {
-		start func(work, done func())
+		start func(l *loop, work, done func())
 		want  int
-	}{{l.GoBriefly, 1}, {l.Go, 4}} {
+	}{{(*loop).GoBriefly, 1}, {(*loop).Go, 4}} {
+		l, count := newLoop(slog.New(slog.DiscardHandler), func(error) {}), 4
+		l.threads = threads{set: func(n int) { count = n }, used: func() time.Duration { return 0 }, most: count}
+		go l.run(ctx, resting{})
 		release, done := make(chan struct{}), make(chan struct{})
 		during := ask(l, func() int {
-			c.start(func() { <-release }, func() { close(done) })
+			c.start(l, func() { <-release }, func() { close(done) })
 			return count
 		})
 		close(release)
