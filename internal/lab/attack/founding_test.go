@@ -4,6 +4,10 @@ package attack
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
+	"log"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,8 +63,10 @@ func TestABundleThatIsUnpackedAgainSpendsNoCoinTwice(t *testing.T) {
 
 			unpack(r.EveryNode()) // the cluster is now one that has never run
 			if scene.earlier != nil {
+				leave := consentFor(r.Config, r.At(scene.again))
 				await(scene.earlier...)
 				r.Kill(r.EveryNode()...)
+				leave()
 			}
 			once := mint(scene.first, 15*time.Second)
 			unpack(r.At(scene.again))
@@ -70,4 +76,19 @@ func TestABundleThatIsUnpackedAgainSpendsNoCoinTwice(t *testing.T) {
 			await(a, b, c, d, e)
 		})
 	}
+}
+
+// consentFor agrees to every founding in the name of some nodes, which neither run nor record anything.
+// Four sites are then founded without the fifth, just as a restore's may be.
+func consentFor(c *cluster.Cluster, nodes []protocol.Node) (leave func()) {
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/founders" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})}
+	for _, node := range nodes {
+		at := c.Endpoint(node)
+		go server.Serve(tls.NewListener(must(at.Listen(at.AdminPort)), must(c.NodeCredential(node)).ServerConfig()))
+	}
+	return func() { server.Close() }
 }
