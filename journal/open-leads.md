@@ -23,7 +23,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - `fetch --archive` makes folders that `unpack` may not give to the node's user. A host that is fetched late, after a rotation, is told to build again, which is refused.
 - In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
 - A reader takes the map for current on the word of one follower that has a leader.
-- `authority finish` does not wait until its revocations are saved. Hosts of 1bac1a95 refuse the bundles of `restore fetch`.
+- Hosts of 1bac1a95 refuse the bundles of `restore fetch`.
 - `verify` does not name damaged objects of a build.
 - Nobody has killed `coin-key`, `authority begin`, `anchors` or `archive` half way, or upgraded under a real systemd.
 

@@ -267,9 +267,11 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 	if held, err = withoutConfirmed(ctx, c, held); err != nil {
 		return nil, err
 	}
-	// The restore may have lost a version of the coin key too, and could then answer no question about a lost payment's coins.
-	doubted := slices.DeleteFunc(slices.Clone(held), func(h heldCoin) bool { return h.lost })
-	unspent, _, err := lookUp(ctx, c, mapAll(doubted, func(h heldCoin) money.Coin { return h.Coin })...)
+	coinOf := func(h heldCoin) money.Coin { return h.Coin }
+	unspent, _, err := lookUp(ctx, c, mapAll(held, coinOf)...)
+	if err != nil { // the restore may have lost a version of the coin key too, and can then say nothing of a lost payment's coins
+		unspent, _, err = lookUp(ctx, c, mapAll(slices.DeleteFunc(slices.Clone(held), func(h heldCoin) bool { return h.lost }), coinOf)...)
+	}
 	return slices.DeleteFunc(held, func(h heldCoin) bool {
 		exists := len(unspent) > 0 && unspent[0] == h.Coin
 		if exists {

@@ -6,5 +6,4 @@ Open. 2027-01-09. These are from earlier reviews, by their ids in the list of bu
 |---|---|---|
 | K74 | A first dial fails if the saved address refuses, and the name server takes over 100 ms. | For those 100 ms this looks like a stopped node beside a dead name server, where `TestADialWithASavedAddress` requires the dial to fail by then. So one of the two must give way. The next dial has the new address. `TestAFirstDialFindsAMovedHostThoughItsOldAddressRefuses` shows it. |
 | K45, K130 | New coins can still be made under a replaced coin key. | A payment's signatures cover its outputs' key versions, so a validator can only take it or refuse it. Refusing would stop every wallet of the first release, against U6, and every earlier order and reservation. `TestNoNewCoinIsMadeUnderAReplacedCoinKey` shows it. |
-| K115 | `authority status` waits for a caller that never calls again. | Nothing tells that caller from one that calls once a day, which a restart would cut off. The command names it, and says how to go on. There is no test. |
-| K29, K30, K31, K48, K49, K50, K70, K71, K75, and the free coins of K46 | See [the known issues](../../docs/known-issues.md). | We had no time for these, and they have no tests. The same goes for what is left of [883](883-one-node-holds-up-a-job.md) and [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md). |
+| K48, K49, K50, and the free coins of K46 | See [the known issues](../../docs/known-issues.md). | We had no time for these, and they have no tests. |

@@ -18,7 +18,7 @@ Mended. 2027-01-09. K73, K113 and K115 in the list of 1bac1a95, from reviews.
 
 ## Fix
 
-1. It asks about no coin of a payment that the cluster calls lost.
+1. It needs no answer about the coins of a payment that the cluster calls lost.
 2. It gets `memory`, and the command says why.
 3. The package has systemd make that directory at each boot.
 4. It exits with 1 after ten minutes without progress, and names the callers.
