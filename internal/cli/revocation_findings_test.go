@@ -3,11 +3,19 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
+
+func (c changing) wantThiefRefusedAtE() {
+	c.await("site e serves providers", func() bool { return strings.Contains(c.admitting(cluster.DefaultName), "e") })
+	if sites := c.admitting("thief"); sites != "" {
+		c.t.Errorf("the revoked provider is let in at %q", sites)
+	}
+}
 
 func TestAValidatorThatHearsNobodyServesNoRevokedProvider(t *testing.T) {
 	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})

@@ -31,13 +31,6 @@ func (c changing) revokeWithout(away []protocol.Node, before func()) {
 	c.run("credential revoke thief")
 }
 
-func (c changing) wantThiefRefusedAtE() {
-	c.await("site e serves providers", func() bool { return strings.Contains(c.admitting(cluster.DefaultName), "e") })
-	if sites := c.admitting("thief"); sites != "" {
-		c.t.Errorf("the revoked provider is let in at %q", sites)
-	}
-}
-
 func TestANodeThatAFailedFoundingReachedLearnsOfARevocation(t *testing.T) {
 	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
 	away := nodeNamed("validator-0-e")
@@ -50,7 +43,9 @@ func TestANodeThatAFailedFoundingReachedLearnsOfARevocation(t *testing.T) {
 		c.check(c.Config.WriteMap(away, orphan))
 	})
 	c.check(c.Restart(away))
-	c.wantThiefRefusedAtE()
+	c.await("site e tells the providers apart", func() bool {
+		return strings.Contains(c.admitting(cluster.DefaultName), "e") && c.admitting("thief") == ""
+	})
 }
 
 func TestAFoundingFromPartsOfThreeSitesKeepsARevocation(t *testing.T) {

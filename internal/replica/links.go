@@ -9,7 +9,7 @@ import (
 // Links says which peers have lately echoed a heartbeat. It allows for an idle group's slow heartbeats, and for a stall.
 func (r *Replica) Links() (links health.Links) {
 	for p := range r.table.Others {
-		if p = &r.table.Peers[p.Site]; r.env.Now()-p.AnsweredAt > timing.GiveUp { // the status is about the host in service
+		if p = &r.table.Peers[p.Site]; r.env.Now()-p.AnsweredAt > timing.Stretch(timing.GiveUp, 1, r.measuredTrip()) { // the status is about the host in service
 			links.Down |= protocol.SetOf(p.Site)
 		} else {
 			links.RoundTripUS[p.Site] = p.RoundTrip.Microseconds()

@@ -22,7 +22,7 @@ Hosts were compared only by name and address, when nodes were placed. The look f
 
 ## Cost
 
-A status sends 18 KiB for each pair of nodes that ping, where most took 3 KB. With 25 coordinators and 50 shards that is about 600 MB in all.
+A status sends 18 KiB for each pair of nodes that ping, where most took 3 KB. With 25 coordinators and 50 shards that is about 600 MB for their ways alone.
 
 ## What is left
 

@@ -159,7 +159,7 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
 	defer response.Body.Close()
-	answered()
+	answered(response.Header)
 	c.clocks.note(r.node.Site, response.Header)
 	// This is checked for each answer, so a revocation also holds for a connection that is open.
 	id, err := pki.Peer(response.TLS)

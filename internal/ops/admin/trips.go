@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -11,15 +12,19 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// tripHeader tells a caller how slow the ways between the sites are, since its own to each may be quick.
+const tripHeader = "Kestrel-Round-Trip"
+
 // trips has the round trip to each site, as a client's own calls show it. A call that runs out of time
 // shows it too, since its connection is still opened.
 type trips struct {
 	mu     sync.Mutex
 	bySite [protocol.Sites]time.Duration // zero until it is known
+	told   [protocol.Sites]time.Duration // by each site's replica of the map, of its own way to a majority
 }
 
 // watch returns a context in which a call times any handshake that it causes, and a function to call once it has been answered.
-func (t *trips) watch(ctx context.Context, site protocol.Site) (_ context.Context, answered func()) {
+func (t *trips) watch(ctx context.Context, site protocol.Site) (_ context.Context, answered func(http.Header)) {
 	called, greeted := time.Now(), time.Time{}
 	locked := func(do func()) {
 		t.mu.Lock()
@@ -34,16 +39,27 @@ func (t *trips) watch(ctx context.Context, site protocol.Site) (_ context.Contex
 			}
 		},
 	})
-	// An answer may have waited for work, so it can only show that the way has become quicker.
-	return ctx, func() { locked(func() { t.bySite[site] = min(t.bySite[site], max(time.Since(called), 1)) }) }
+	return ctx, func(answer http.Header) {
+		locked(func() {
+			t.bySite[site] = min(t.bySite[site], max(time.Since(called), 1)) // it may have waited for work, so it can only show that the way is quicker
+			if told, err := time.ParseDuration(answer.Get(tripHeader)); err == nil {
+				t.told[site] = told
+			}
+		})
+	}
 }
 
 // toMajority returns the round trip to the quickest three sites, so that two slow ones lengthen no wait.
 func (t *trips) toMajority() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	known := slices.DeleteFunc(slices.Sorted(slices.Values(t.bySite[:])), func(trip time.Duration) bool { return trip == 0 })
-	if len(known) < protocol.Majority {
+	var known []time.Duration
+	for site, trip := range t.bySite {
+		if trip > 0 {
+			known = append(known, max(trip, t.told[site]))
+		}
+	}
+	if slices.Sort(known); len(known) < protocol.Majority {
 		return 0
 	}
 	return known[protocol.Majority-1]
