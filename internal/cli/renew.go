@@ -48,7 +48,7 @@ func renewCommand() *cobra.Command {
 		Short: "Give nodes new keys and certificates, and leave their ports and data as they are",
 		Long: `Use it for a certificate that expires before the authority does, is lost, or names a host that has been renamed.
 It writes a bundle for each node's host. A node whose directory is beside the cluster file is renewed in place.
-Once a node has restarted, the others refuse its old certificate. Clients do not, so revoke and move a node whose key was stolen.`,
+The old certificate stays good until it expires, so revoke and move a node whose key was stolen.`,
 		Example: "  kestrel credential renew validator-0-a",
 		Args:    cobra.MinimumNArgs(1),
 	}

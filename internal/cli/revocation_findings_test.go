@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -24,4 +25,18 @@ func TestAValidatorThatHearsNobodyServesNoRevokedProvider(t *testing.T) {
 	c.Kill(c.Config.AllNodes()...)
 	c.check(c.Restart(away...))
 	c.wantThiefRefusedAtE()
+}
+
+func TestARenewedNodesOldCertificateIsRefused(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	node := nodeNamed("map-0-e")
+	old, err := c.Config.NodeCredential(node)
+	c.check(err)
+	c.run("credential renew " + node.String())
+	c.restart(node)
+	holder := admin.NewClient(c.Config, old)
+	defer holder.Close()
+	if reports := holder.Gather(c.ctx); len(reports) > 0 {
+		t.Errorf("%d nodes answer the old certificate", len(reports))
+	}
 }

@@ -3,14 +3,11 @@
 package cli
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -61,28 +58,5 @@ func TestAFoundingFromPartsOfThreeSitesKeepsARevocation(t *testing.T) {
 	}
 	if _, err := c.Kestrel(c.ctx, strings.Fields(c.refound())...); err == nil {
 		t.Error("the map was founded again from nodes that all lack a confirmed revocation")
-	}
-}
-
-func TestARenewedNodesOldCertificateIsRefused(t *testing.T) {
-	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
-	node := nodeNamed("map-0-e")
-	old, err := c.Config.NodeCredential(node)
-	c.check(err)
-	c.run("credential renew " + node.String())
-	c.restart(node)
-	holder := admin.NewClient(c.Config, old)
-	defer holder.Close()
-	c.await("no node answers the old certificate", func() bool { return len(holder.Gather(c.ctx)) == 0 })
-
-	other := nodeNamed("validator-0-a")
-	c.await("a node has saved that", func() bool {
-		_, err := os.Stat(filepath.Join(c.Config.DataDir(other), "..", "renewals.json"))
-		return err == nil
-	})
-	c.Kill(node)
-	c.restart(other)
-	if reports := holder.Gather(c.ctx); len(reports) > 0 {
-		t.Errorf("%d nodes answer the old certificate", len(reports))
 	}
 }

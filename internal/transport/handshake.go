@@ -153,9 +153,6 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 	if err != nil {
 		return protocol.Node{}, err
 	}
-	if err := t.config.Cluster.CheckRenewal(&state); err != nil {
-		return protocol.Node{}, fmt.Errorf("%s: %w", id, err)
-	}
 	if !t.config.Cluster.Map().Admits(id.Role, id.Name, id.Serial) && id.Role.IsNode() {
 		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)
 	}

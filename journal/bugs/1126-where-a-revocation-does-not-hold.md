@@ -1,6 +1,6 @@
 # 1126. Where a revocation still does not hold
 
-Open. 2027-01-09. These come from reviews of the map, and are what [1120](1120-revocation-is-confirmed-too-soon.md) leaves. K36, K37 and K44 are mended in [1464](1464-fork-hides-a-revocation.md), [1465](1465-founding-from-parts-of-sites.md) and [1466](1466-renewed-certificate-stays-good.md). The test needs `-tags long,findings`, and fails.
+Open. 2027-01-09. These come from reviews of the map, and are what [1120](1120-revocation-is-confirmed-too-soon.md) leaves. K36 and K37 are mended in [1464](1464-fork-hides-a-revocation.md) and [1465](1465-founding-from-parts-of-sites.md). For K44, see [1466](1466-renewed-certificate-stays-good.md). The test needs `-tags long,findings`, and fails.
 
 | id | what happens, and why | what a cure needs | test |
 |---|---|---|---|

@@ -163,9 +163,6 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	c.clocks.note(r.node.Site, response.Header)
 	// This is checked for each answer, so a revocation also holds for a connection that is open.
 	id, err := pki.Peer(response.TLS)
-	if err == nil {
-		err = c.cluster.CheckRenewal(response.TLS)
-	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}

@@ -47,7 +47,6 @@ type Cluster struct {
 	newest      atomic.Pointer[clustermap.Map]
 	saved       atomic.Pointer[clustermap.Map]
 	uses        pki.Uses
-	renewals    renewals
 	generations map[protocol.Node]uint64 // see RunAs
 }
 

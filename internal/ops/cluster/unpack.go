@@ -146,7 +146,7 @@ func (u *Unpacking) addNode(name string) error {
 		return err
 	}
 	if own, err := pki.LoadCredential(filepath.Join(home, credentialName), filepath.Join(u.from, trustName)); err == nil && own.Supersedes(credential) && !cameFrom(home, source) {
-		return fmt.Errorf("%s has been renewed since %s was written: remove every copy of that bundle", name, u.from)
+		return fmt.Errorf("%s has been renewed since %s was written: remove every copy of that bundle. If it is new, renew again while the map has a majority", name, u.from)
 	}
 	for _, file := range []string{filepath.Join("nodes", name, credentialName), trustName, FileName, checkersName} {
 		if !isNew && cameFrom(home, source) && u.replaces(file) {

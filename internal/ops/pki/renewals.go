@@ -8,8 +8,7 @@ import (
 	"time"
 )
 
-// All of a node's certificates have one serial, so the map cannot revoke one alone. A renewed one says when it was issued instead, and
-// whoever has seen it refuses the earlier ones. That rests on the authority's signature, so no stolen node can shut another out.
+// All of a node's certificates have one serial, and their authority's first date. So a renewed one says when it was issued, lest a kept bundle put an earlier one back.
 
 // A Renewal orders the certificates that one authority has given one generation of a node. That of the first is empty.
 type Renewal string
@@ -29,8 +28,8 @@ func (r Renewal) names() []pkix.AttributeTypeAndValue {
 	return []pkix.AttributeTypeAndValue{{Type: generationQualifier, Value: string(r)}}
 }
 
-// RenewalOf returns a certificate's, and a name for all the certificates among which that orders it.
-func RenewalOf(certificate *x509.Certificate) (series string, r Renewal) {
+// renewalOf returns a certificate's, and a name for all the certificates among which that orders it.
+func renewalOf(certificate *x509.Certificate) (series string, r Renewal) {
 	for _, name := range certificate.Subject.Names {
 		if text, isText := name.Value.(string); isText && name.Type.Equal(generationQualifier) {
 			r = Renewal(text)
@@ -42,15 +41,9 @@ func RenewalOf(certificate *x509.Certificate) (series string, r Renewal) {
 // Renewing returns the same authority, whose certificates take the places of all before a renewal.
 func (a *Authority) Renewing(r Renewal) *Authority { return &Authority{a.pair, a.until, r} }
 
-// IsRenewed reports whether the credential takes the place of any other.
-func (c *Credential) IsRenewed() bool {
-	_, r := RenewalOf(c.pair.Leaf)
-	return r != ""
-}
-
-// Supersedes reports whether it takes the place of one other.
+// Supersedes reports whether the credential takes the place of another.
 func (c *Credential) Supersedes(other *Credential) bool {
-	series, r := RenewalOf(c.pair.Leaf)
-	othersSeries, others := RenewalOf(other.pair.Leaf)
+	series, r := renewalOf(c.pair.Leaf)
+	othersSeries, others := renewalOf(other.pair.Leaf)
 	return series == othersSeries && r > others
 }
