@@ -4,12 +4,14 @@ package cli
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // Every replica's disk is put back, and the operator falsely vouches for it. Only the validators have kept running.
@@ -41,6 +43,7 @@ func TestRunningValidatorsSpendNoCoinTwiceInALedgerThatWentBack(t *testing.T) {
 		c.run("vouch --name " + node.String() + " --current-and-only-copy")
 	}
 	time.Sleep(4 * time.Second) // no operator is quicker
+	restarted := time.Now()
 	c.check(c.Restart(replicas...))
 	second := c.passOn(coins[:1])
 	c.await("a validator has noticed", func() bool {
@@ -53,5 +56,10 @@ func TestRunningValidatorsSpendNoCoinTwiceInALedgerThatWentBack(t *testing.T) {
 			}
 		}
 		return false
+	})
+	c.await("the status shows it as lasting since the silence began", func() bool {
+		return slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool {
+			return r.Validator != nil && r.Validator.RefusingMS > time.Since(restarted).Milliseconds()
+		})
 	})
 }

@@ -30,4 +30,5 @@ An operator who puts a ledger back on purpose must restart the validators, and s
 
 ## Attack
 
-None yet.
+A tester found two faults, both mended. The status stayed healthy if only questions were refused, so a validator now reports the denial itself.
+A remembered payment in an absent archive stopped all of its coordinator's answers. One that a live coordinator cannot answer about is now forgotten (`TestAnAbsentArchiveStopsNoNewPayment`). An archive that hangs still delays that validator's first answers by up to six seconds.

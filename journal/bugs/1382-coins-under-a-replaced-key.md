@@ -30,4 +30,4 @@ A program that nobody restarts stops paying after the hour, and each of its paym
 
 ## Attack
 
-None yet.
+A tester found that wallets' marks, whose outputs have version 0 for good, were refused too, and so had an old copy sell twice. A payment that only passes one unit to its own owner is now let through. A thief can aim coins in that way as well.

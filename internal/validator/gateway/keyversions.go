@@ -59,8 +59,14 @@ func (g *Gateway) watchCoinKeys(ctx context.Context) {
 // An order or a reservation fixes its outputs long before it is sent, and nothing could take its place, so those are let through.
 func usesReplacedKey(p *money.Payment, oldestAllowed uint8, now time.Time) bool {
 	const clockError = time.Minute // by which the agreed time may trail ours
-	return oldestAllowed > 0 && p.Kind == money.Transfer && len(p.Consents) == 0 && p.Expiry >= now.Add(-clockError).Unix() &&
+	return oldestAllowed > 0 && p.Kind == money.Transfer && len(p.Consents) == 0 && !mayBeMark(p) && p.Expiry >= now.Add(-clockError).Unix() &&
 		slices.ContainsFunc(p.Outputs, func(o money.Output) bool { return o.KeyVersion < oldestAllowed })
+}
+
+// mayBeMark reports whether a payment only passes on one unit under the version that it had, which shows a thief no new amount.
+// Wallets' marks do, and their bytes can never change.
+func mayBeMark(p *money.Payment) bool {
+	return len(p.Inputs) == 1 && len(p.Outputs) == 1 && p.Outputs[0] == p.Inputs[0].Output && p.Outputs[0].Value == 1
 }
 
 // A coinsRequest also says which of its coins had no key version in JSON. Protobuf's own encoding cannot tell that from 0.

@@ -53,6 +53,7 @@ func TestNoNewCoinIsMadeUnderAReplacedCoinKey(t *testing.T) {
 	r.expect("a new coin of version 0", r.paymentUnder(0), api.Reason_REASON_KEY_VERSION_NOT_IN_USE)
 	r.expect("a spend of an old coin", r.paymentUnder(1), api.Reason_REASON_SETTLED)
 	r.expect("a copy of the earlier payment", earlier, api.Reason_REASON_SETTLED)
+	r.expect("a payment like a wallet's mark", r.split(1, 1), api.Reason_REASON_SETTLED)
 	r.changeMap(func(m *clustermap.Map) error { m.Topology.Level = release.Stamps; return nil })
 	r.expect("a new coin of version 0 beside the last release", r.paymentUnder(0), api.Reason_REASON_SETTLED)
 }

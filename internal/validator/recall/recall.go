@@ -68,6 +68,17 @@ func (m *Memory) Begin() bool {
 	return m.denials == 0
 }
 
+// Denied returns how long it is since a coordinator that now denies a payment was last trusted, or 0 if none does.
+func (m *Memory) Denied() (longest time.Duration) {
+	for _, h := range m.homes {
+		if h.denies {
+			longest = max(longest, m.validator.Now()-h.trustedAt)
+			m.check(h) // in case no provider calls any more
+		}
+	}
+	return longest
+}
+
 // Answers returns a function that passes answers about some payments on to reply, or "try again" in their place.
 func (m *Memory) Answers(refOf func(i int) *protocol.Ref, reply func(int, protocol.Answer)) func(int, protocol.Answer) {
 	pass := func(h *home, i int, answer protocol.Answer, trusted bool) {
@@ -142,12 +153,12 @@ func (m *Memory) check(h *home) {
 	}
 	h.checking, h.askedAt = true, m.validator.Now()
 	refs, release := []protocol.Ref{h.confirmed[0].Get(), h.confirmed[1].Get()}, m.holdCoins()
-	answers := make([]protocol.Answer, len(refs))
+	answers, live := make([]protocol.Answer, len(refs)), len(h.held) > 0
 	m.validator.After(coinPatience, release)
 	m.validator.After(0, func() { // since this may be within a reply
 		m.validator.Ask(refs, func(i int, answer protocol.Answer) {
 			if answers[i] = answer; !slices.Contains(answers, 0) {
-				m.judge(h, refs, answers)
+				m.judge(h, refs, answers, live)
 				release()
 			}
 		})
@@ -172,7 +183,8 @@ func (m *Memory) holdCoins() (release func()) {
 	}
 }
 
-func (m *Memory) judge(h *home, refs []protocol.Ref, answers []protocol.Answer) {
+// judge takes a check's answers, and whether the coordinator had been answering others when that began.
+func (m *Memory) judge(h *home, refs []protocol.Ref, answers []protocol.Answer, live bool) {
 	trusted := !slices.ContainsFunc(answers, func(a protocol.Answer) bool { return !accountsFor(a) })
 	denied := slices.IndexFunc(answers, func(a protocol.Answer) bool { return fromLedger(a) && !accountsFor(a) })
 	switch {
@@ -181,6 +193,13 @@ func (m *Memory) judge(h *home, refs []protocol.Ref, answers []protocol.Answer) 
 	case denied >= 0 && !h.denies:
 		h.denies, m.denials = true, m.denials+1
 		m.validator.Alarm(h.group, refs[denied])
+	case trusted || h.denies:
+	case live: // it cannot say, as when its archive is away, and that must stop no other payment
+		trusted, h.known = true, false
+	case len(h.held) > 0:
+		h.checking = false
+		m.check(h)
+		return
 	}
 	if trusted {
 		h.trustedAt = m.validator.Now()

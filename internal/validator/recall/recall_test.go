@@ -52,6 +52,7 @@ func (r *rig) wait(d time.Duration) {
 			for _, f := range due {
 				f()
 			}
+			r.wait(0)
 		}
 	}
 }
@@ -80,12 +81,12 @@ func TestAValidatorDoesNotAnswerFromALedgerThatLacksItsConfirmation(t *testing.T
 		r := newRig()
 		r.says[0] = denial
 		r.wait(10 * time.Second)
-		if first, other := r.pay(0), r.pay(1); first != protocol.Unavailable || other != protocol.Unavailable || r.alarms != 1 {
+		if first, other := r.pay(0), r.pay(1); first != protocol.Unavailable || other != protocol.Unavailable || r.alarms != 1 || r.Denied() == 0 {
 			t.Errorf("after %v, payments get %v and %v, with %d alarms", denial, first, other, r.alarms)
 		}
 		r.says[0] = protocol.Confirmed
 		r.wait(2 * checkAfter)
-		if r.pay(0); r.pay(0) != protocol.Confirmed {
+		if r.pay(0); r.pay(0) != protocol.Confirmed || r.Denied() != 0 {
 			t.Error("the ledger is back, and payments are still refused")
 		}
 	}
@@ -127,5 +128,14 @@ func TestABusyValidatorChecksNothing(t *testing.T) {
 	}
 	if r.asked != 0 {
 		t.Errorf("it asked %d times", r.asked)
+	}
+}
+
+func TestAnAbsentArchiveStopsNoNewPayment(t *testing.T) {
+	r := newRig()
+	r.says[0] = protocol.Unavailable
+	r.wait(24 * time.Hour)
+	if got := r.pay(0); got != protocol.Confirmed {
+		t.Errorf("got %v", got)
 	}
 }
