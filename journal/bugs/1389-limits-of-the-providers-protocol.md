@@ -6,7 +6,8 @@ Open. 2027-01-09. K54, K79 and K103, from reviews and an outside check.
 The page also told a plain client to take one site's word, and never to repeat a refused copy. It now bounds the pauses, and has two sites agree.
 A client written to it [waited 0.9 s at most](../client-defaults.md) at a low rate. Nobody has run one at the peak, where [63](63-one-fault-at-the-peak.md) still applies.
 
-**K103: a starved validator says "try again".** We promise that a validator which hears no majority says so within 0.9 s, and one whose readers get no processor hears none. So no longer wait is allowed.
+**K103: a starved validator says "try again".** One whose own loop has stood still had sent no probe, and yet refused at once. It now gives its probes their 450 ms first (`TestAStallOfOurOwnIsNotTakenForACut`).
+The rest stays. We promise that a validator which hears no majority says so within 0.9 s, and one whose readers get no processor hears none. So no longer wait is allowed.
 `TestASilenceOfTheOwnSiteTooIsNotAtOnceTakenForACut` holds that bound. The answer is true, and the Go client sends the payment elsewhere at once. The starvation itself is [75](75-scarce-processors.md).
 
 **K54: a payee can guess the payer's change.** Each guess is the question that the coin's owner would ask, and calls carry no proof of ownership, so no validator can refuse one and answer the other. `TestNobodyCanGuessTheValueOfAnothersCoin` shows it, and fails.

@@ -111,3 +111,16 @@ func TestASilenceOfTheOwnSiteTooIsNotAtOnceTakenForACut(t *testing.T) {
 		t.Error("a site that is cut off has not noticed")
 	}
 }
+
+// Bug 106. The validator's own loop stands still, so it has sent no probe.
+func TestAStallOfOurOwnIsNotTakenForACut(t *testing.T) {
+	r := newRig(nil)
+	r.wait(100*time.Millisecond, true)
+	r.now += 2 * time.Second
+	if out := r.wait(400*time.Millisecond, true); out > 0 {
+		t.Errorf("the group was out of reach for %v", out)
+	}
+	if r.wait(200*time.Millisecond, true); !r.OutOfReach(0) {
+		t.Error("the probes after the stall had no answer, and the group is still in reach")
+	}
+}
