@@ -16,10 +16,14 @@ type heard struct {
 	// LeadEnds is when its time was last due to stop being ahead of its hosts', in Unix seconds. MostLead is the most that it has been ahead.
 	LeadEnds int64         `json:"lead_ends,omitempty"`
 	MostLead time.Duration `json:"most_lead,omitempty"`
+	// HostAhead is how fast this host's clock was at the last call, if by more than clockTolerance.
+	HostAhead time.Duration `json:"host_ahead,omitempty"`
 }
 
 // leadErrorSeconds covers the rounding of leads. A smaller change is not worth a commit.
 const leadErrorSeconds = 6
+
+const clockTolerance = time.Minute
 
 func heardIn(tx *kv.Tx) *heard {
 	h := new(heard)
@@ -40,8 +44,16 @@ func (h heard) with(info client.Info) heard {
 	if ends < h.LeadEnds-tolerance || ends > h.LeadEnds+tolerance && info.ClockLead > 0 {
 		h.LeadEnds, h.MostLead = ends, max(h.MostLead, info.ClockLead)
 	}
+	if ahead := info.ClockLead - info.ClockOffset; ahead <= clockTolerance {
+		h.HostAhead = 0
+	} else if (ahead - h.HostAhead).Abs() > clusterClockError {
+		h.HostAhead = ahead
+	}
 	return h
 }
+
+// now is the time for the account's records. Those never go back, so one moment of a fast clock would stay in them.
+func (a account) now() time.Time { return time.Now().Add(-heardIn(a.tx).HostAhead) }
 
 // leadAt bounds the seconds by which the cluster's time was ahead at some time of day. A restore's lead is at most a window, however late the store heard of it.
 func (h heard) leadAt(unix int64, info client.Info) int64 {

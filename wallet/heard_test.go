@@ -47,3 +47,17 @@ func TestAFormerIssuerIsNotPaidWhileTheClusterCannotTellTheLineage(t *testing.T)
 	l.successor = money.GenerateKey().Owner()
 	wantError(t, errorOf(bank.image(t).Pay(ctx, l, heir.Owner(), 1)), "issuer's signing keys")
 }
+
+func TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts(t *testing.T) {
+	const fast = 40 * 24 * time.Hour
+	l, ctx := newLedger(), t.Context()
+	l.elapsed = -fast
+	w := fromPhrase(t, l)
+	l.elapsed += time.Hour
+	now := time.Now().Add(l.elapsed)
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, l.give(w.Address(), 1, 7)[0])), nil)
+	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1, wages, wallet.KeyMadeAt(now))), nil)
+	if lines := must(w.Statement(wallet.Period{From: now.Add(-time.Hour), Until: now.Add(time.Hour)})); len(lines) != 2 {
+		t.Errorf("the hour has %d lines", len(lines))
+	}
+}

@@ -113,12 +113,12 @@ func (a account) post(lines ...line) {
 	if len(lines) == 0 {
 		return
 	}
-	t := a.totals()
+	t, now := a.totals(), a.now()
 	a.tx.Also(linesPart)
 	count := binary.BigEndian.Uint64(a.tx.Get([]byte{countTable}))
 	for _, l := range lines {
 		count++
-		l.linePlace = linePlace{count, max(cmp.Or(l.time, time.Now().UnixNano()), t.last.time)}
+		l.linePlace = linePlace{count, max(cmp.Or(l.time, now.UnixNano()), t.last.time)}
 		if dayOf(l.time) != dayOf(t.last.time) {
 			t.dayBefore = t.last.number
 		}

@@ -3,7 +3,9 @@ package wallet_test
 import (
 	"bytes"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/client"
@@ -111,4 +113,17 @@ func TestAnUnfinishedListIsKnownThoughMostOfItsAmountsAreCorrected(t *testing.T)
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, first, wages)), wallet.ErrPending)
 	l.after = nil
 	wantError(t, errorOf(w.PayList(ctx, l, corrected, wallet.WithKey("again"))), "unfinished list")
+}
+
+func TestASecondTryAtAListDoesNotWaitUntilTheFirstHasPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		var first sync.WaitGroup
+		first.Go(func() { must(w.PayList(ctx, ledgerAfar{l}, linesOf(1, 2), wages)) })
+		synctest.Wait()
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("again"))), wallet.ErrConflict)
+		first.Wait()
+		wantSpendable(t, w, 97)
+	})
 }

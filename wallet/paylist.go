@@ -240,7 +240,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return nil, maybePaid(err)
 	}
 	if !o.dryRun {
-		if o.knownAs != "" && !o.giveUp { // by its turn, a list at which it is a second try will be finished
+		if !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			early := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: make([]PayeeResult, len(payees))}
 			if err := w.update(func(a account) error { return cmp.Or(early.begin(a, c), errDryRun) }); errors.Is(err, errUnfinishedList) {
 				return early.results, err

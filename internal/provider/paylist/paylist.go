@@ -172,12 +172,27 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 	if err := errors.Join(errs...); err != nil || len(rows) == 0 {
 		return List{}, cmp.Or(err, errors.New("it has no payee"))
 	}
-	if total != nil && total.cell(l.amount) != "" {
-		if stated, err := format.amount(total.cell(l.amount)); err != nil || stated != list.Total {
-			return List{}, fmt.Errorf("line %d: the total is given as %.40q, and the lines add up to %d minor units", total.line, total.cell(l.amount), list.Total)
+	if total != nil {
+		if err := l.checkTotal(*total, list.Total, format); err != nil {
+			return List{}, fmt.Errorf("line %d: %w", total.line, err)
 		}
 	}
 	return list, nil
+}
+
+// checkTotal passes over a full row that adds up only other columns.
+func (l layout) checkTotal(r row, sum uint64, format Format) error {
+	given := r.cell(l.amount)
+	if given == "" && len(r.cells) < len(l.headings.cells) {
+		given = r.cell(slices.IndexFunc(r.cells, isNumber))
+	}
+	if split, _ := l.mayBeSplit(r, format); split && (l.amount+1 == l.reference || l.headings.cell(l.amount+1) == "") { // which nobody adds up
+		given += "," + r.cell(l.amount+1)
+	}
+	if stated, err := format.amount(given); given != "" && (err != nil || stated != sum) {
+		return fmt.Errorf("the total is given as %.40q, and the lines add up to %d minor units", given, sum)
+	}
+	return nil
 }
 
 var isTotal = regexp.MustCompile(`(?i)^(grand )?(total|sum)s?:?$`)

@@ -98,7 +98,7 @@ func (l layout) checkDelimiters(r row, s shape, format Format) error {
 		next := r.cell(l.amount + 1)
 		tooLong := overOthers > 0 || (overHeadings > 0 || l.headings.cell(l.amount+1) == "") && !s.numbersAfter
 		unlikeItsColumn := s.wordsAfter || isZeros(next) || strings.Contains(next, ".") && !s.decimalsAfter
-		if tooLong || wellFormed && (unlikeItsColumn || overHeadings < 0) {
+		if tooLong || s.wordsAfter && isNumber(next) || wellFormed && (unlikeItsColumn || overHeadings < 0) {
 			return doubt(r.cell(l.amount) + "," + next)
 		}
 	}

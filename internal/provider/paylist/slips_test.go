@@ -101,3 +101,12 @@ func TestNoOtherLineAndNoSpellingExcusesASplitAmount(t *testing.T) {
 	causes["address,amount,reference\nANN,900,May\nANN,8,4711\nBOB,1,250"] = "line 4: "
 	wantRefusals(t, causes)
 }
+
+func TestATotalOrAColumnOfWordsShowsASplitAmount(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,amount,reference\nANN,1,250\nBOB,2,500\nTotal,3,750\n":             "line 4: the total",
+		"name,address,amount,reference\nann,ANN,1,250\nbob,BOB,2,500\nTotal,3750\n": "line 4: the total",
+		"address,amount\nANN,5\nBOB,6\nTotal,11,000\n":                              "line 4: the total",
+		"address,amount,reference,note\nANN,500,wages,may\nBOB,1250,250,000\n":      "line 3: its amount may be",
+	})
+}

@@ -1,0 +1,27 @@
+# 1434. One command under a fast clock misdates the books, or stops the wallet
+
+Mended. 2027-01-09. An outside test of the clients found it.
+
+## How it showed
+
+With a clock 40 days ahead, one payment gave all later lines that date. An `accept` refused every key until then.
+
+## Cause
+
+Both times came from the host, and neither ever goes back.
+
+## Fix
+
+The store saves how fast its host's clock is at each call that reaches the cluster, and takes that off.
+
+## Tests
+
+`TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts`.
+
+## Cost
+
+One more row is read in each change. An `accept` with no `check` before it still goes by the host, and a slow clock still dates its own lines early.
+
+## Attack
+
+Nobody has attacked the fix yet.
