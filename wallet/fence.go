@@ -57,7 +57,7 @@ type fenceRow struct {
 // A fence is what an open store knows of its marks.
 type fence struct {
 	row             atomic.Pointer[fenceRow]
-	lastLine        int64 // the time of the last that the store had as it was opened, in Unix seconds
+	lastLine        int64 // the time of the last that the store had as it was opened, or else of its last use, in Unix seconds
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
@@ -135,10 +135,19 @@ func (s *Store) inFencesTurn(ctx context.Context, c Cluster, do func(context.Con
 
 // briefly leaves a call at least half of its time.
 func briefly(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
-	if deadline, has := ctx.Deadline(); has {
-		patience = min(time.Until(deadline)/2, patience)
+	if deadline, has := ctx.Deadline(); has && time.Until(deadline)/2 < patience {
+		return context.WithTimeout(ctx, time.Until(deadline)/2)
 	}
-	return context.WithTimeout(ctx, patience)
+	return context.WithTimeoutCause(ctx, patience, errLate)
+}
+
+var errLate = fmt.Errorf("the cluster is late: %w", context.DeadlineExceeded)
+
+// noteMiss passes over a call that has merely run out of its own time, or one impatient caller would stop all others from waiting.
+func (f *fence) noteMiss(ctx context.Context) {
+	if ctx.Err() == nil || context.Cause(ctx) == errLate {
+		f.missedAt.Store(new(time.Now()))
+	}
 }
 
 // LookForLaterCopy asks the cluster whether another copy of the store has gone further, unless it has asked since the store was opened.
@@ -341,7 +350,7 @@ func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64, thoroug
 			<-f.turn
 			return
 		case <-ctx.Done():
-			f.missedAt.Store(new(time.Now()))
+			f.noteMiss(ctx)
 			return
 		}
 	}
@@ -374,11 +383,11 @@ func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
 func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err error) {
 	f := s.fence
 	defer func() {
-		var missedAt *time.Time
-		if err != nil {
-			missedAt = new(time.Now())
+		if err == nil {
+			f.missedAt.Store(nil)
+		} else {
+			f.noteMiss(ctx)
 		}
-		f.missedAt.Store(missedAt)
 		close(*f.tried.Swap(new(make(chan struct{}))))
 	}()
 	if err := s.db.Err(); err != nil { // the row in memory may then have a number that was never saved

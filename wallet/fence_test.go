@@ -469,3 +469,16 @@ func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
 		}
 	}
 }
+
+func TestOneImpatientCallerDoesNotStopTheMarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		w.Pay(ctx, ledgerInPart{l, []int{0, 1, 2, 3, 4}}, stranger, 1, wages)
+		old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+		must(w.Receive(t.Context(), l, sale))
+		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	})
+}

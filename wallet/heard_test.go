@@ -53,6 +53,8 @@ func TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts(t *testing.T) {
 	l, ctx := newLedger(), t.Context()
 	l.elapsed = -fast
 	w := fromPhrase(t, l)
+	l.elapsed += time.Hour // the time of the check may be all that it knows
+	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1, wallet.WithKey("early"), wallet.KeyMadeAt(time.Now().Add(l.elapsed)))), wallet.ErrMaybePaid)
 	l.elapsed += time.Hour
 	now := time.Now().Add(l.elapsed)
 	wantErrorIs(t, errorOf(w.Receive(ctx, l, l.give(w.Address(), 1, 7)[0])), nil)

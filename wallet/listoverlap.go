@@ -161,6 +161,9 @@ func (r *listRun) checkListIsNew(a account) error {
 	if other, shared := a.firstToShare(r.suspects(a, a.unfinishedLists()), r.batches); other != "" {
 		return fmt.Errorf("%w: %d of these lines are paid or pending in %w %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up", ErrConflict, shared, errUnfinishedList, other)
 	}
+	if other, shared := a.firstToShare(r.suspects(a, slices.Clone(r.ahead)), r.batches); other != "" {
+		return fmt.Errorf("%w: %d of these lines have been paid in the list %q, which was under way when this one came: if both are meant, repeat this one", ErrConflict, shared, other)
+	}
 	if !r.key.namesContents() {
 		return nil
 	}

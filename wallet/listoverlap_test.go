@@ -127,3 +127,18 @@ func TestASecondTryAtAListDoesNotWaitUntilTheFirstHasPaid(t *testing.T) {
 		wantSpendable(t, w, 97)
 	})
 }
+
+func TestTwoTriesAtAListThatWaitBehindAThirdPayOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		var earlier sync.WaitGroup
+		for _, list := range [][]wallet.Payee{linesOf(9), linesOf(1, 2)} {
+			earlier.Go(func() { must(w.PayList(ctx, ledgerAfar{l}, list, wallet.WithKey(wallet.ListDigest(list)))) })
+			synctest.Wait()
+		}
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("again"))), wallet.ErrConflict)
+		earlier.Wait()
+		wantSpendable(t, w, 88)
+	})
+}

@@ -41,3 +41,13 @@ func TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice(t *testing.T) {
 	l.before = nil
 	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 }
+
+// The copy has never heard the cluster's time, and looks for marks only from when it thinks that it was made.
+func TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	l.elapsed = -2 * time.Hour
+	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	must(w.Receive(t.Context(), l, sale))
+	l.elapsed = time.Hour
+	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -239,6 +240,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err != nil {
 		return nil, maybePaid(err)
 	}
+	var ahead []string
 	if !o.dryRun {
 		if !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			early := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: make([]PayeeResult, len(payees))}
@@ -246,14 +248,14 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 				return early.results, err
 			}
 		}
-		done, err := w.awaitListTurn(ctx)
-		if err != nil {
+		var done func()
+		if ahead, done, err = w.awaitListTurn(ctx, key.Name); err != nil {
 			return nil, maybePaid(err)
 		}
 		defer done()
 	}
 	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
-	run := listRun{key: key, options: o, batches: batches, results: results, unpayable: w.store.checkNotSuccessor(payees, c.Info())}
+	run := listRun{key: key, options: o, batches: batches, results: results, ahead: ahead, unpayable: w.store.checkNotSuccessor(payees, c.Info())}
 	err = w.update(func(a account) error {
 		if err := run.begin(a, c); err != nil || !o.dryRun {
 			return err
@@ -273,11 +275,31 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	return results, cmp.Or(err, run.ended)
 }
 
-// awaitListTurn lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
-func (w *Wallet) awaitListTurn(ctx context.Context) (done func(), _ error) {
-	stored, _ := w.store.listTurns.LoadOrStore(w.name, semaphore.NewWeighted(1))
-	turn := stored.(*semaphore.Weighted)
-	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
+// A listQueue lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
+type listQueue struct {
+	turn *semaphore.Weighted
+	mu   sync.Mutex
+	keys []string // of the calls that have the turn, or wait for it
+}
+
+// awaitListTurn also returns the keys of the calls that were ahead of this one.
+func (w *Wallet) awaitListTurn(ctx context.Context, key string) (ahead []string, done func(), _ error) {
+	stored, _ := w.store.listTurns.LoadOrStore(w.name, &listQueue{turn: semaphore.NewWeighted(1)})
+	q := stored.(*listQueue)
+	q.mu.Lock()
+	ahead, q.keys = slices.Clone(q.keys), append(q.keys, key)
+	q.mu.Unlock()
+	leave := func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		i := slices.Index(q.keys, key)
+		q.keys = slices.Delete(q.keys, i, i+1)
+	}
+	if err := q.turn.Acquire(ctx, 1); err != nil {
+		leave()
+		return nil, nil, err
+	}
+	return ahead, func() { leave(); q.turn.Release(1) }, nil
 }
 
 func (w *Wallet) payBatch(ctx context.Context, c Cluster, b *batch) (Payment, error) {
@@ -330,7 +352,8 @@ type listRun struct {
 	options   payOptions
 	batches   []*batch
 	results   []PayeeResult
-	unpayable error // why no new list may have these payees
+	ahead     []string // the keys of the lists that were under way, or waiting, as the call began
+	unpayable error    // why no new list may have these payees
 
 	knownNew bool
 	doubted  bool     // the wallet may lack some of the list's payments

@@ -25,4 +25,4 @@ A busy store that is lost after a payment has left, and before its mark has, lea
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester saw that one caller with a short deadline made the marks count as failing, so that sales did not wait for theirs. It no longer does (`TestOneImpatientCallerDoesNotStopTheMarks`).

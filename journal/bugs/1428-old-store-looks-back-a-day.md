@@ -20,8 +20,8 @@ It begins a day before its last line.
 
 ## Cost
 
-A store of an earlier release that has idled for a month, or has no line, needs about 100 s for its first look at the default limit. Its calls must be repeated until then.
+A store of an earlier release that has idled for a month needs about 100 s for its first look at the default limit. Its calls must be repeated until then.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester's new and empty store of 1bac1a95 took 88 s over its first receipt. One with no line now looks from a day before that release last checked it. That was tried only by hand.

@@ -24,4 +24,5 @@ One more question in each half window that has a mark. A payment that is made in
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester made a store under a fast clock, and copied it before its first call. The copy misses the marks from before the time at which it thinks that it was made.
+That is open (`TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice` fails). Any later mark shows the copy. Looking back a day would narrow it, and by our sums cost every new store's first call six seconds.

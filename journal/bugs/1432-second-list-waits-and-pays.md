@@ -24,4 +24,4 @@ A program that means to pay the same lines twice must wait for the first list to
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester had both tries wait behind a third list, and both were paid. A list is now also compared with those that were ahead of it (`TestTwoTriesAtAListThatWaitBehindAThirdPayOnce`).

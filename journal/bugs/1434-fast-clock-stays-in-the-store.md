@@ -24,4 +24,4 @@ One more row is read in each change. An `accept` with no `check` before it still
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second tester put the clock right between `check` and `accept`, and a key from that time paid twice. After a check under a fast clock, the wallet now doubts all until it next hears the cluster's time.
