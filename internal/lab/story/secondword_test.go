@@ -341,7 +341,7 @@ func TestLeaderStopsIfAQuestionChangesWhileItWaitsForTheDisk(t *testing.T) {
 	s.agreed += 2 * windowSeconds
 	s.settle(a)
 	s.must(a.Receive(s.now, validator, &protocol.Submit{Swaps: []protocol.Swap{p}}))
-	invert(valueAt(reflect.ValueOf(a.Coordinator), "leader.intake.reads.0.tag.value.0"), 0)
+	invert(valueAt(reflect.ValueOf(a.Coordinator), "leader.intake.reads.0.ref.value.Tag.0"), 0)
 	defer func() {
 		if cause := recover(); cause != guard.ErrChanged {
 			t.Errorf("the leader stopped with %v, and answered %v", cause, s.answers)
