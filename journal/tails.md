@@ -49,3 +49,4 @@ Times are the medians of three runs on a very busy machine.
 | applying its Admit and Decide | 0.31 µs | 0.45 µs |
 
 A request, a reply, an Admit and a journal's record each grow by 16 bytes. So the leading site sends about 80 bytes more for each payment, where it sent 600.
+In the simulator, which charges processors by the byte, [the backlog after the leaders' return](bugs/640-slow-drain-after-a-return.md) then lasted too long in 3 seeds of 8, where it had in none. With that bug's mend it did in none again.

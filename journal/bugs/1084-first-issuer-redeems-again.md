@@ -21,7 +21,7 @@ The first change of issuer cannot be called off while a coordinator is out of re
 
 ## A group that has seen no such order
 
-It took the redeem if the first issuer was expected again by another program than this release's. Groups now [tell one another](1090-stolen-leader-mints-for-a-former-issuer.md) within two seconds (`TestTheFirstIssuerRedeemsNothingAtAnyHome`).
+It took the redeem if the first issuer was expected again by another program than this release's. Groups now [tell one another](1090-stolen-leader-mints-for-a-former-issuer.md) within a few seconds (`TestTheFirstIssuerRedeemsNothingAtAnyHome`).
 Below level 2 no log can hold that, and a succession from then is told of only once a later order has settled.
 
 ## Attack

@@ -2,9 +2,12 @@ package story
 
 import (
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/money"
 )
@@ -102,4 +105,24 @@ func TestAGroupLearnsThatTheFirstIssuerHasReturned(t *testing.T) {
 	mint := other.expecting(issuer.Owner, back).order(money.Mint, 70, succession.Outputs, nil)
 	other.ends(mint, protocol.TooEarly)
 	other.hearsFrom(a, 1, 2).ends(mint, protocol.Confirmed)
+}
+
+func TestEveryGroupSoonKnowsOfASuccession(t *testing.T) {
+	r := &stamping{cluster: newClusterWith(t, roles.Config{Issuer: issuer}), topology: layout.Topology()}
+	r.topology.Issuer, r.topology.IssuerDate, r.topology.Level = heir.Owner(), protocol.IssuerDate{Version: 7}, release.Guards
+	r.show(&r.topology, layout.AllNodes()...)
+	r.World.Run(10 * time.Second)
+	swap := r.swap(r.coins[:1], coins{r.coin(0)})
+	p := money.Payment{
+		Format: money.Format3, Kind: money.Succession, Network: issuer.Network, Expiry: swap.Expiry,
+		Inputs: []money.Coin{firstAuthority.Coin}, Outputs: []money.Output{{Owner: heir.Owner()}},
+	}
+	swap.Tag, swap.Order = issuer.Tag(p.Sign(heir, issuerKeys[0], issuerKeys[1])), p.Encode()
+	r.expect(swap, protocol.Confirmed)
+	r.World.Run(5 * time.Second)
+	for _, node := range layout.Nodes(protocol.Coordinator) {
+		if !r.member(node).Report().Coordinator.IssuerChanged {
+			t.Errorf("%s does not know", node)
+		}
+	}
 }
