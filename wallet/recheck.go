@@ -32,6 +32,9 @@ type Loss struct {
 	Amount    uint64 `json:"amount"`
 	Reference string `json:"reference,omitempty"`
 	Key       string `json:"key,omitempty"`
+	// Doubtful says that the coin is gone, but that its payment may stand: ask the payer. An earlier release
+	// took the receipt and kept too little to ask about it, and another copy of the wallet, or the owner's device, may have spent the coin.
+	Doubtful bool `json:"doubtful,omitempty"`
 }
 
 // Recheck is for after a restore of the cluster. It finds the payments, among those that expire from some time on, that the restore has lost.
@@ -39,7 +42,7 @@ type Loss struct {
 // that were found before. It first finishes any pending payment that holds such a coin. Call it with "", and then with each next cursor until that is "".
 func (s *Store) Recheck(ctx context.Context, c Cluster, since time.Time, cursor string) (losses []Loss, next string, _ error) {
 	owners, err := s.Balances(cursor)
-	if err != nil {
+	if err := errors.Join(err, s.LookForLaterCopy(ctx, c)); err != nil {
 		return nil, "", err
 	} else if len(owners) > recheckedOwners {
 		owners, next = owners[:recheckedOwners], owners[recheckedOwners-1].Name
@@ -96,6 +99,7 @@ type heldCoin struct {
 	money.Coin
 	expiry int64
 	entry  entry
+	lost   bool // the cluster says so of its payment
 }
 
 // A madePayment is one of the wallet's own.
@@ -106,7 +110,7 @@ type madePayment struct {
 
 // recheckAll is [Store.Recheck] for one owner.
 func (w *Wallet) recheckAll(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) ([]Loss, error) {
-	if err := w.checkNetwork(c); err != nil {
+	if err := w.store.hear(c); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.finishHolders(ctx, c, since, spans), w.unbookLost(ctx, c, since)); err != nil {
@@ -210,10 +214,15 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 		}
 		inputs, losses = append(inputs, m.payment.Inputs...), append(losses, loss)
 	}
-	for _, h := range absent {
-		gone[h.Coin], losses = true, append(losses, Loss{w.name, h.Payment, true, h.Value, h.entry.Reference, h.entry.Key})
+	spentElsewhere, err := read(w, func(a account) bool { return a.mayLackAnything() || a.hasDevice() })
+	if err != nil {
+		return nil, nil, err
 	}
-	unspent, _, err := lookUp(ctx, c, inputs...)
+	for _, h := range absent {
+		doubtful := spentElsewhere && h.entry.Digest == money.Digest{}
+		gone[h.Coin], losses = true, append(losses, Loss{w.name, h.Payment, true, h.Value, h.entry.Reference, h.entry.Key, doubtful})
+	}
+	unspent, _, err := lookUp(ctx, c, slices.DeleteFunc(inputs, func(coin money.Coin) bool { return gone[coin] })...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -246,7 +255,7 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 		for key, row := range a.tx.Ascend(a.key(coinTable), bigEndian(uint64(max(since.Unix(), 1)))) {
 			var e entry
 			if decodeRow(row, &e); e.Received != 0 {
-				held = append(held, heldCoin{must(money.DecodeCoin(e.Coin)), int64(binary.BigEndian.Uint64(key[len(a.key(coinTable)):])), e})
+				held = append(held, heldCoin{must(money.DecodeCoin(e.Coin)), int64(binary.BigEndian.Uint64(key[len(a.key(coinTable)):])), e, false})
 			}
 		}
 		return held
@@ -258,7 +267,9 @@ func (w *Wallet) absentReceipts(ctx context.Context, c Cluster, since time.Time,
 	if held, err = withoutConfirmed(ctx, c, held); err != nil {
 		return nil, err
 	}
-	unspent, _, err := lookUp(ctx, c, mapAll(held, func(h heldCoin) money.Coin { return h.Coin })...)
+	// The restore may have lost a version of the coin key too, and could then answer no question about a lost payment's coins.
+	doubted := slices.DeleteFunc(slices.Clone(held), func(h heldCoin) bool { return h.lost })
+	unspent, _, err := lookUp(ctx, c, mapAll(doubted, func(h heldCoin) money.Coin { return h.Coin })...)
 	return slices.DeleteFunc(held, func(h heldCoin) bool {
 		exists := len(unspent) > 0 && unspent[0] == h.Coin
 		if exists {
@@ -280,7 +291,7 @@ func withoutConfirmed(ctx context.Context, c Cluster, held []heldCoin) ([]heldCo
 	}
 	reasons, err := clearOutcomes(ctx, c, mapAll(asked, func(h heldCoin) money.Ref { return money.Ref{Expiry: h.expiry, Digest: h.entry.Digest} }))
 	for i, reason := range reasons {
-		if reason.Answer() != api.Answer_ANSWER_CONFIRMED {
+		if asked[i].lost = reason == api.Reason_REASON_LOST_IN_RESTORE; reason.Answer() != api.Answer_ANSWER_CONFIRMED {
 			doubted = append(doubted, asked[i])
 		}
 	}

@@ -51,7 +51,7 @@ func (w *Wallet) planReservation(a account, info client.Info, payees []Payee, am
 	}
 	condition, err := money.ClausesCondition(money.NewSecret(),
 		money.Clause{Owner: payees[0].To, MaxExpiry: deadline}, money.Clause{Owner: w.Address(), MinExpiry: deadline + windowSeconds(info)})
-	if err := cmp.Or(err, checkNotSuccessor(payees, info)); err != nil {
+	if err := cmp.Or(err, w.store.checkNotSuccessor(payees, info)); err != nil {
 		return saved{}, err
 	}
 	s, err := w.planTransfer(a, info, []Payee{{condition.Owner(), amount, payees[0].Reference}}, amount, deadline)
@@ -117,10 +117,11 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
+		w.oweMark(a)
 		return nil
 	})
 	if err == nil {
-		w.markChange(ctx, c)
+		w.markChange(ctx, c)()
 	}
 	if err == nil && row.Doubtful {
 		err = mark(errors.New("the money is reserved, but the wallet has lost some of its history, and may have taken this token before: look in your own records"), ErrDoubtful)

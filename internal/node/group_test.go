@@ -30,7 +30,7 @@ func (p farPort) Accept() (net.Conn, error) {
 
 // Site e was away when a was founded, and is the only one that is not installed again.
 func TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2, 3)
 	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
 	f.ports[4] = farPort{f.ports[4]}
@@ -48,7 +48,7 @@ func TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst(t *testing.T) {
 
 // The other two refuse connections, so there is no answer to wait for.
 func TestTwoPeersFoundNoReplicaThoughTheOthersAreKnownToBeDown(t *testing.T) {
-	f := newFounders(t)
+	f := newRestoredFounders(t)
 	f.open(1, 2)
 	f.ports[3].Close()
 	f.ports[4].Close()

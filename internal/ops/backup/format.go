@@ -146,6 +146,8 @@ type Record struct {
 	Damage string `json:"damage,omitempty"`
 	// Alarms has, by their kinds, those that a restart must not end.
 	Alarms map[string]Alarm `json:"alarms,omitempty"`
+	// SitesLead is how far most sites' clocks were ahead of the backup's, by which the other times are.
+	SitesLead time.Duration `json:"sites_lead_ns,omitzero"`
 	// Identified says that the store's identity has been written. An earlier release wrote none.
 	Identified bool `json:"identified,omitzero"`
 }
@@ -277,6 +279,11 @@ func unsign(trust pki.Trust, ledger Sum, name string, text []byte, body any) err
 		return &Damage{name, "it holds " + said.Name}
 	}
 	return json.Unmarshal(said.Body, body)
+}
+
+func (s signed) isUnder(trust pki.Trust) bool {
+	_, err := trust.Signer(signedText(s.Statement), s.Certificate, s.Signature)
+	return err == nil
 }
 
 func encode(v any) []byte {

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
@@ -18,7 +20,8 @@ import (
 // rejecting is a cluster that has no coins, and remembers what it has been sent.
 type rejecting struct {
 	obliging
-	sent sync.Map
+	sent  sync.Map
+	later time.Duration // than this host's clock
 }
 
 func (r *rejecting) Submit(_ context.Context, raw []byte) (client.Result, error) {
@@ -31,6 +34,8 @@ func (r *rejecting) Outcomes(_ context.Context, refs ...money.Ref) (results []cl
 		reason := api.Reason_REASON_UNDECIDED
 		if _, sent := r.sent.Load(ref); sent {
 			reason = api.Reason_REASON_INPUT_ABSENT
+		} else if ref.Expiry < time.Now().Add(r.later).Unix() {
+			reason = api.Reason_REASON_EXPIRED
 		}
 		results = append(results, client.Result{Reason: reason})
 	}
@@ -83,15 +88,20 @@ func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, os.ErrDeadlineExceeded
 }
 
-func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
+// startAfresh serves a store that has a mirror, and has not looked for marks.
+func startAfresh(t *testing.T, c wallet.Cluster) bank {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	w, listener := must(wallet.OpenOrCreate(filepath.Join(must(os.MkdirTemp("", "m")), "w"), money.Network{}, payee)), must(Listen("127.0.0.1:0", false))
 	var running sync.WaitGroup
 	running.Go(func() {
-		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: gone{}, Log: slog.New(slog.DiscardHandler)})
+		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: c, Log: slog.New(slog.DiscardHandler)})
 	})
 	t.Cleanup(func() { running.Wait(); w.Close(); os.RemoveAll(filepath.Dir(w.Store().Mirror())) })
-	b := bank{w, listener.Addr().String(), grant(w, "core", wallet.RolePay, 100)}
+	return bank{w, listener.Addr().String(), grant(w, "core", wallet.RolePay, 100)}
+}
+
+func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
+	b := startAfresh(t, gone{})
 	for _, call := range []struct {
 		name, body string
 		want       int
@@ -102,5 +112,28 @@ func TestAServiceThatStartsInAnOutageStillGivesItsBooksAndClaims(t *testing.T) {
 		if status, said := b.post(call.name, "application/json", strings.NewReader(call.body)); status != call.want {
 			t.Errorf("%s got %d: %s", call.name, status, said)
 		}
+	}
+}
+
+// stinting is a cluster that answers only the first stretch of a look.
+type stinting struct {
+	rejecting
+	asked atomic.Bool
+}
+
+func (s *stinting) Info() client.Info {
+	return client.Info{AdmissionWindow: 5 * time.Minute, ClockOffset: s.later}
+}
+
+func (s *stinting) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if s.asked.Swap(true) {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return s.rejecting.Outcomes(ctx, refs...)
+}
+
+func TestNoTokenReadsWhileTheClusterIsStillTellingOfRevocations(t *testing.T) {
+	if status, said := startAfresh(t, &stinting{rejecting: rejecting{later: 30 * 24 * time.Hour}}).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
+		t.Errorf("it got %d: %s", status, said)
 	}
 }
