@@ -8,6 +8,8 @@ type Restore struct {
 	Build string `json:"build"`
 	// Version is that of the first map, and the generation of every node that was founded with it.
 	Version uint64 `json:"version"`
+	// Time is the Unix second at which its coordinators' time began. It is zero if an earlier release built it.
+	Time int64 `json:"time,omitzero" level:"2"`
 	// Lost has the expiry of every payment that may have been lost. It is empty if none was.
 	Lost Span `json:"lost,omitzero"`
 }

@@ -12,7 +12,7 @@ A clause bounds only the expiry, and coordinators judge that by log time.
 
 ## Fix
 
-While a restored cluster's time leads by under two windows, validators say "too early" of a payment whose clause has yet to open by their hosts' clocks. The test is `TestNoTimeLockOpensEarlyAfterARestore`.
+For as long as a restore's lead can last, validators say "too early" of a payment whose clause has yet to open by their hosts' clocks. The test is `TestNoTimeLockOpensEarlyAfterARestore`.
 
 ## Cost
 
@@ -27,4 +27,6 @@ A deadline that passes in an outage is no bug. "Expired" is final, and goes by t
 
 ## Attack
 
-None yet.
+A tester stopped one site's coordinator. That site's validator then knew of no lead, and let a lock open 25 s early. Validators now go by the restore's date, which the map has.
+
+The drill that restores twice found another fault in the first fix. A held payment was still "too early" once it had expired, and so had no final answer for minutes. It now goes on to its coordinator.

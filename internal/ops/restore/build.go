@@ -142,7 +142,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 		return Built{}, errors.New("the backup has stored more of the logs meanwhile, so part of the old cluster still runs: stop it, and retire its nodes")
 	}
 	l := listing{Build: fmt.Sprintf("%x", sha256.Sum256(encode(b))), Replaces: p.replaces, Version: b.Version}
-	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Lost: p.Span})
+	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Time: p.LogTime, Lost: p.Span})
 	if err := errors.Join(first.Check(), keys.SignFirst(d.Cluster, first)); err != nil {
 		return Built{}, err
 	}

@@ -1,24 +1,34 @@
 package gateway
 
 import (
-	"math"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 )
 
 // A restored cluster's time starts an admission window ahead, so that no older payment can settle. A time lock is a bound
 // on a payment's expiry, and would open that much early. So validators keep it shut until their hosts' clocks have reached it.
 
-// latestOpenLock returns the latest [money.Clause.MinExpiry] that a payment may use now. A lead of two windows
-// is not a restore's but wrong clocks', and may last for years, so locks then go by the cluster's time alone.
-func (g *Gateway) latestOpenLock() int64 {
-	window, lead := g.config.Cluster.Genesis.AdmissionWindowSeconds, int64(g.config.Core.ClockLead()/time.Second)
-	if lead == 0 || lead >= 2*window || len(g.config.Cluster.Map().Topology.Restores) == 0 {
-		return math.MaxInt64
+// locked reports whether a valid payment uses a time lock that only a restore's lead would open.
+//
+// A validator that does not hear its site's coordinators knows of no lead, so it goes by the restore's date. A lead of more windows than
+// there have been restores is that of wrong clocks, and may last for years, so locks then go by the cluster's time alone.
+func (g *Gateway) locked(p *money.Payment) bool {
+	if len(p.Consents) == 0 {
+		return false
 	}
-	return time.Now().Unix() + window
+	t, window := &g.config.Cluster.Map().Topology, g.config.Cluster.Genesis.AdmissionWindowSeconds
+	now, opens := time.Now().Unix(), latestLock(p)-window
+	lead, mostLead := int64(g.config.Core.ClockLead()/time.Second), int64(len(t.Restores)+1)*window
+	if opens <= now || lead >= mostLead || opens >= t.LastRestore().Time+mostLead*timing.CatchUpFactor {
+		return false
+	}
+	return p.Expiry+expiredAfterSeconds > now+lead // or else its coordinator can no longer admit it, and has its final answer
 }
+
+// expiredAfterSeconds allows for the sites' clocks to differ.
+const expiredAfterSeconds = int64(timing.Recover / time.Second)
 
 // latestLock returns the latest [money.Clause.MinExpiry] that a valid payment uses, or zero.
 func latestLock(p *money.Payment) (latest int64) {

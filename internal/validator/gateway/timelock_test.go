@@ -13,22 +13,25 @@ import (
 func TestNoTimeLockOpensEarlyAfterARestore(t *testing.T) {
 	r := newRig(t)
 	r.changeMap(func(m *clustermap.Map) error {
-		m.Topology.Restores = []protocol.Restore{{Build: "1", Version: m.Version}}
+		m.Topology.Restores = []protocol.Restore{{Build: "1", Version: m.Version, Time: time.Now().Unix() + r.cluster.Genesis.AdmissionWindowSeconds}}
 		return nil
 	})
 	key, window := money.GenerateKey(), r.cluster.Genesis.AdmissionWindowSeconds
 	for _, c := range []struct {
-		name          string
-		lead, opensIn int64
-		shut          bool
+		name                     string
+		lead, opensIn, expiresIn int64
+		shut                     bool
 	}{
-		{"that opens within the restore's lead", window + 1, window, true},
-		{"that has opened", window + 1, 0, false},
-		{"that is a year behind the cluster's time", 365 * 86400, window, false},
+		{"that opens within the restore's lead", window + 1, window, 2 * window, true},
+		{"at a validator that knows of no lead", 0, window, 2 * window, true},
+		{"and has expired, so that its coordinator must answer", 2*window - 1, window / 3, 4 * window / 3, false},
+		{"that opens long after the lead has ended", 0, 100 * window, 101 * window, false},
+		{"that has opened", window + 1, 0, 2 * window, false},
+		{"that is a year behind the cluster's time", 365 * 86400, window, 365*86400 + window, false},
 	} {
 		r.core.lead.Store(int64(time.Duration(c.lead) * time.Second))
 		p := r.payment()
-		p.Format, p.Signatures, p.Expiry = money.Format3, nil, time.Now().Unix()+c.lead+window
+		p.Format, p.Signatures, p.Expiry = money.Format3, nil, time.Now().Unix()+c.expiresIn
 		lock := must(money.ClausesCondition(money.Secret{}, money.Clause{Owner: key.Owner(), MinExpiry: time.Now().Unix() + c.opensIn + window}))
 		for i := range p.Inputs {
 			p.Inputs[i].Owner = lock.Owner()
