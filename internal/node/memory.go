@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"math"
 	"os"
 	"runtime"
@@ -49,6 +51,15 @@ func (n *node) shardLimitBytes(fromCgroup func() (uint64, error)) int64 {
 		return int64(cgroup)
 	}
 	return own
+}
+
+// setBytesBeside returns the set's limit, lowered if other processes now use some of the memory of our cgroups.
+func (m shardMemory) setBytesBeside(root fs.FS) int64 {
+	left, limited := cgroupLeftBytes(root)
+	if !limited {
+		return m.setBytes
+	}
+	return min(cmp.Or(m.setBytes, math.MaxInt64), shareMemory(max(left, 1)).setBytes)
 }
 
 // limits give an audit's view half of the reserve.

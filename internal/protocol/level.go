@@ -14,6 +14,7 @@ var laterKinds = [kindCount]struct {
 	KindProofs:       {level: release.Stamps},
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
+	KindRoom:         {level: release.Guards},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

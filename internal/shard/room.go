@@ -1,19 +1,23 @@
 package shard
 
-// SetAgreedBytes takes the size of the set at which the group refuses to add coins, where 0 means none.
-// Until it is called, the replica goes by its own [Limits.SetBytes].
-func (s *Shard) SetAgreedBytes(limit int64) { s.agreedBytes = &limit }
+// room has the sizes of set at which this replica is full, and at which its group refuses to add coins. 0 means none.
+type room struct{ ownBytes, agreedBytes int64 }
 
-// refusesCoins is what a leader tells the coordinators. One host's limit must not decide that for all five.
-func (s *Shard) refusesCoins() bool {
-	if s.agreedBytes == nil {
-		return s.full()
+// SetRoom takes the present limits on the set. Until it is called, both are [Limits.SetBytes].
+func (s *Shard) SetRoom(ownBytes, agreedBytes int64) { s.room = &room{ownBytes, agreedBytes} }
+
+func (s *Shard) presentRoom() room {
+	if s.room == nil {
+		return room{s.Limits.SetBytes, s.Limits.SetBytes}
 	}
-	return s.fills(*s.agreedBytes)
+	return *s.room
 }
 
+// refusesCoins is what a leader tells the coordinators. One host's limit must not decide that for all five.
+func (s *Shard) refusesCoins() bool { return s.fills(s.presentRoom().agreedBytes) }
+
 // full reports whether this replica is at its own limit.
-func (s *Shard) full() bool { return s.fills(s.Limits.SetBytes) }
+func (s *Shard) full() bool { return s.fills(s.presentRoom().ownBytes) }
 
 // fills leaves out spare memory, which is not all given back, so that merges make room.
 func (s *Shard) fills(limit int64) bool {
