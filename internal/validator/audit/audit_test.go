@@ -26,6 +26,7 @@ type rig struct {
 	*world.World
 	part        []byte        // every part of every view
 	readyAt     time.Duration // no view is ready sooner
+	cutShort    uint64        // how often the audit has been given a new number
 	bytesAt     [protocol.Sites]int
 	bytesAcross int // of views, between sites
 }
@@ -86,7 +87,7 @@ func (r *rig) standIn(e env.Env, self protocol.Node) func(protocol.Node, protoco
 	return func(from protocol.Node, message protocol.Message) error {
 		switch m := message.(type) {
 		case *protocol.AuditBegin:
-			e.Send(from, protocol.Encode(&protocol.AuditBegun{Nonce: m.Nonce, Number: 4, Shards: layout.Topology().Shards}))
+			e.Send(from, protocol.Encode(&protocol.AuditBegun{Nonce: m.Nonce, Number: 4 + r.cutShort, Shards: layout.Topology().Shards}))
 		case *protocol.SupplyAsk:
 			e.Send(from, protocol.Encode(&protocol.Supply{Number: m.Number}))
 		case *protocol.ViewAsk:
