@@ -101,3 +101,20 @@ func TestASourceIsKeptThoughItsCheckpointMakesItsLinkLossy(t *testing.T) {
 	g.Run(time.Second)
 	t.Log("it took", g.awaitProgress(2*time.Duration(g.ownBytes)*time.Second/bytesPerSecond), "and sources:", g.e.said["fetching a checkpoint"])
 }
+
+// On a full link TCP stalls for seconds, and would do so at the next source too.
+func TestASourceIsKeptThroughAStallWhileAllLinksAreSlow(t *testing.T) {
+	g := returnBehind(t, 8<<20)
+	g.Limit(world.To(g.e.host.Node), 400<<10)
+	g.Delay(world.To(g.e.host.Node), 450*time.Millisecond)
+	sources := func() int { return g.e.said["fetching a checkpoint"] }
+	g.await(5*time.Second, "a source", func() bool { return sources() > 0 })
+	before := 0
+	for ; before != sources() && g.Now() < 5*time.Minute; g.Run(10 * time.Second) {
+		before = sources()
+	}
+	g.require(!g.e.hasSaid("fetched"), "the fetch has ended too soon")
+	g.drop(func(_, to *node, m message) bool { return to == g.e && is[fileFrame](m) })
+	g.Run(8 * time.Second)
+	g.require(sources() == before, "it has changed its source %d times", sources()-before)
+}

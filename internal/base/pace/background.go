@@ -25,9 +25,9 @@ const (
 	// only keeps heartbeats on time, and is long enough for the link never to fall idle.
 	targetDelay       = 10 * time.Millisecond
 	urgentTargetDelay = 3 * timing.Tick
-	// A rate starts at firstBytesPerSecond. It never falls below leastBytesPerSecond, so
+	// A rate starts at FirstBytesPerSecond. It never falls below leastBytesPerSecond, so
 	// that the work ends even if the queue is all of live traffic's making.
-	firstBytesPerSecond = 512 << 10
+	FirstBytesPerSecond = 512 << 10
 	leastBytesPerSecond = 128 << 10
 	// A rate that is in use grows by a factor of e in growthTime, or three times as fast if it
 	// is urgent. It is cut at most once in cutInterval, which is how long a cut takes to show:
@@ -81,7 +81,7 @@ type Rate struct {
 // NewRate returns a rate that never exceeds maxBytesPerSecond.
 func NewRate(maxBytesPerSecond int) Rate {
 	most := float64(maxBytesPerSecond)
-	first := min(firstBytesPerSecond, most)
+	first := min(FirstBytesPerSecond, most)
 	return Rate{bytesPerSecond: first, first: first, most: most}
 }
 

@@ -72,6 +72,7 @@ type copying struct {
 	firstAt      time.Duration // when the source was chosen, or made its first offer
 	progressAt   time.Duration // the same, or when it last kept us busy
 	offered      bool          // further offers are no progress
+	slowLinks    bool          // our round trips to every majority have been long, at some time since the source was chosen
 	askAt        time.Duration // for an offer
 	wantsCheck   bool          // an offer has been declined, because it was not confirmed
 
@@ -128,8 +129,13 @@ func (d *download) keepSource(now time.Duration, s RaftState, own *opened, reach
 		p := d.peers.at(was)
 		c.progressAt = max(c.progressAt, d.fetcher.ProgressAt(was))
 		patience := min(c.progressAt-c.firstAt, maxExtraWait)
+		if c.slowLinks = c.slowLinks || d.cfg.Slack() > 0; c.slowLinks {
+			patience = min(c.progressAt-c.firstAt, maxSlowLinksWait)
+		}
 		if reachable(p, now) {
 			patience += answersAwaited * (d.chooser.Patience(candidates) + d.cfg.Slack())
+		} else { // it may be our own link that holds up its heartbeats
+			patience += min(answersAwaited*d.cfg.Slack(), maxExtraWait)
 		}
 		withdrawn := fresh(p, now) && !p.Serves
 		if now-c.progressAt >= patience {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,12 @@ type pipe struct {
 	answeredTo time.Duration // when the latest request that it has answered was made
 	silent     bool          // it has left a request unanswered twice since its last piece
 	refusals   int
+	sentBytes  float64 // lately, as of pieceAt
+}
+
+// recentBytes returns about how much the peer has sent in the last two round trips and a silence.
+func (p *pipe) recentBytes(now time.Duration) float64 {
+	return p.sentBytes * math.Exp(-float64(now-p.pieceAt)/float64(2*p.path.Shortest()+source.Silence))
 }
 
 // A request is for one piece of a blob.
@@ -69,7 +76,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Host) (next time
 		case first < 0:
 			f.endRound(i, now)
 			continue
-		case room <= 0 || len(f.window) >= maxRequests:
+		case room <= 0 || len(f.window) >= maxRequests || f.owesEnough(now, sources[first]):
 			return next
 		case now < f.rate.Next():
 			return min(next, f.rate.Next())
@@ -151,11 +158,32 @@ func (f *Fetcher) takeAnswer(from protocol.Host, m *Message) {
 			f.fail(q.download, from)
 			return
 		case m.Type == Piece && q.span == span{m.Offset, int64(len(m.Data))}:
+			p.sentBytes = p.recentBytes(now) + float64(q.size)
 			p.pieceAt, p.answeredTo, p.silent = now, max(p.answeredTo, q.askedAt), false
 			q.answer, q.download.senders[from], f.pieceAt = m, true, now
 			f.cfg.Received(from, len(m.Data))
 		}
 	}
+}
+
+// owed returns how much a peer has yet to send, and for how long beyond a round trip it has owed the first of that.
+// Requests that have been overtaken are lost, and in no queue.
+func (f *Fetcher) owed(now time.Duration, host protocol.Host) (bytes int64, late time.Duration) {
+	p := &f.peers[host]
+	for _, q := range f.window {
+		if q.to == host && !q.answered() && q.askedAt >= p.answeredTo {
+			bytes, late = bytes+q.size, max(late, now-q.askedAt-p.path.Shortest())
+		}
+	}
+	return bytes, late
+}
+
+// owesEnough keeps what a peer is asked for in step with what comes from it. A request cannot be taken back, so
+// any more would go on filling a thin link long after the rate had been cut, or the source changed.
+func (f *Fetcher) owesEnough(now time.Duration, host protocol.Host) bool {
+	p := &f.peers[host]
+	bytes, _ := f.owed(now, host)
+	return float64(bytes) >= pace.FirstBytesPerSecond*max(p.path.Shortest(), timing.RoundTrip).Seconds()+p.recentBytes(now)
 }
 
 // probe times the round trip to each peer that is sending us pieces.

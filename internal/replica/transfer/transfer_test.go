@@ -265,3 +265,25 @@ func FuzzReceive(f *testing.F) {
 		r.awaitFiles(5*time.Second, n, small)
 	})
 }
+
+// No probe shows the queue, as on a link that drops what it cannot carry.
+func TestLittleMoreIsAskedForThanAThinLinkDelivers(t *testing.T) {
+	const bytesPerSecond = 100 << 10
+	r, content := newRig(t), make([]byte, 2<<20)
+	r.add(0, 1, 512<<10, content)
+	n := r.add(0, 0, 512<<10)
+	r.Limit(world.To(n.host.Node), bytesPerSecond)
+	var asked, mostOwed int64
+	r.Filter = func(_, _ protocol.Node, frame []byte) bool {
+		m, _ := transfer.Decode(frame)
+		if m.Type == transfer.Want {
+			asked += m.Size
+			mostOwed = max(mostOwed, asked-int64(len(content))+n.MissingBytes())
+		}
+		return m.Type != transfer.Ping
+	}
+	n.fetch(everyone[:1], content)
+	if r.awaitFiles(time.Minute, n, content); mostOwed > 2*bytesPerSecond {
+		t.Errorf("%d bytes were on their way at once", mostOwed)
+	}
+}
