@@ -42,6 +42,9 @@ type Inspection struct {
 	sum    xxhash.Digest
 }
 
+// Offset returns how many bytes have been read.
+func (in *Inspection) Offset() int64 { return in.offset }
+
 // Continue reads the next piece of a blob, and reports whether the blob has ended.
 // Damage is [ErrDamaged].
 func (in *Inspection) Continue(dir FS, blob Blob, pieceBytes int64) (ended bool, err error) {
