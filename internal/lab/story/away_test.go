@@ -50,19 +50,47 @@ func TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched(t *testing.T) {
 		}
 		return true
 	}
-	r.Host(home).Kill()
-	if err := r.Host(home).Start(); err != nil {
-		t.Fatal(err)
+	for site := range protocol.Site(protocol.Sites) { // or else one whose archive answers would lead
+		r.Host(home.At(site)).Kill()
+		if err := r.Host(home.At(site)).Start(); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if !r.RunUntil(2*time.Minute, func() bool { return r.member(home).Leads() }) {
 		t.Fatal("the first site does not lead again")
 	}
 	r.expect(old, protocol.Unavailable)
 	before := r.member(home).Report().Coordinator.SealedBytes
+	term := r.member(home).Report().Replica.Term
 	save(5) // in which the scrub also meets the volumes
+	if now := r.member(home).Report().Replica.Term; now != term {
+		t.Errorf("the term went from %d to %d, though no other leader could do better", term, now)
+	}
 	if report := r.member(home).Report(); !report.Ready || report.Coordinator.SealedBytes <= before {
 		t.Errorf("ready is %t, and %d bytes were sealed before and %d after", report.Ready, before, report.Coordinator.SealedBytes)
 	}
 	away = false
 	r.expect(old, protocol.Confirmed)
+}
+
+func TestALeaderWhoseArchiveIsAwayMakesWay(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	old := r.swap(r.coins[1:2], coins{r.coin(100)})
+	r.expect(old, protocol.Confirmed)
+	home := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&old.Tag)}
+	for range 10 { // each makes a save, and those bind the first one's bucket
+		r.expect(r.swapAt(home), protocol.InputAbsent)
+		r.World.Run(30 * time.Second)
+	}
+	r.mount = func(dir storage.FS) storage.FS { return awayDir{dir, new(true)} }
+	r.Host(home).Kill()
+	if err := r.Host(home).Start(); err != nil {
+		t.Fatal(err)
+	}
+	r.World.Run(2 * time.Minute)
+	for began := r.Now(); r.submit(old) != protocol.Confirmed; r.World.Run(time.Second) {
+		if r.Now()-began > time.Minute {
+			t.Fatal("an outcome that four sites can read has had no answer for a minute")
+		}
+	}
 }
