@@ -83,6 +83,9 @@ func (f Founding) Outcome(ref protocol.Ref) protocol.Answer {
 	return answer
 }
 
+// Bucket returns the number of a payment's bucket of outcomes, which has room for one payment of each tag.
+func (f Founding) Bucket(ref protocol.Ref) int64 { return f.c.ledger.outcomes.Bucket(ref) }
+
 // JudgeOrder says what an order would change in the supply.
 func (f Founding) JudgeOrder(ref protocol.Ref, bytes []byte) Order { return f.c.judgeOrder(ref, bytes) }
 
@@ -112,6 +115,9 @@ func (f Founding) Supply() (total protocol.Supply) {
 	return total
 }
 
+// Authorities returns what the group's latest orders have left, each as [money.Authority] encodes it.
+func (f Founding) Authorities() [][]byte { return f.c.ledger.authorities }
+
 // A Start is what all coordinators of a restored cluster begin with.
 type Start struct {
 	Time        int64 // beyond every expiry that the old cluster could have admitted
@@ -126,6 +132,7 @@ func (f Founding) Finish(s Start, out storage.FS) (storage.Checkpoint, error) {
 	l.goal, l.owners, l.moves, l.needsStamps = s.Goal, s.Owners, nil, s.NeedsStamps
 	l.time, l.audits, l.termsSkipped, l.supply = s.Time, 0, 0, supply{f.Supply()}
 	l.batches, l.admitted, l.waiting = nil, hot.Map[payment]{}, hot.Map[*waiting]{}
+	l.holders, l.skipped = nil, 0 // a succession that another group had told of may be lost
 	l.outcomes.SealBefore(s.Time)
 	l.record = witness.NewRecord(f.c.Self, f.c.Log, &f.c.out)
 	if err := l.record.Begin(witness.Request{Level: release.Newest}); err != nil {
