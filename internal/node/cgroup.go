@@ -21,6 +21,9 @@ var cgroupVersions = []struct {
 // noCgroupLimitBytes is below what version 1 gives as the limit of a cgroup that has none.
 const noCgroupLimitBytes = 1 << 62
 
+// cgroupStepBytes is the unit in which other processes' memory is counted, so that a reported limit seldom changes.
+const cgroupStepBytes = leastReserveBytes / 4
+
 // cgroupLeftBytes returns how much memory other processes leave to this one, in the tightest of the cgroups that hold it.
 func cgroupLeftBytes(root fs.FS) (left int64, limited bool) {
 	read := func(name ...string) string {
@@ -40,7 +43,7 @@ func cgroupLeftBytes(root fs.FS) (left int64, limited bool) {
 				dir = path.Join(dir, name)
 				if limit, err := strconv.ParseInt(read(dir, version.limit), 10, 64); err == nil && limit < noCgroupLimitBytes {
 					others := sumOfRows(read(dir, "memory.stat"), version.used...) - sumOfRows(read("proc/self/status"), "RssAnon:")<<10
-					left, limited = min(left, limit-max(others, 0)), true
+					left, limited = min(left, limit-max(others, 0)/cgroupStepBytes*cgroupStepBytes), true
 				}
 			}
 		}
