@@ -28,4 +28,4 @@ A shard at its limit opens with each merge and closes with the next split, so it
 2027-01-08. The five replicas hold the same coins. So if containers allowed less than the cluster file said, the kernels would kill all five at one size, and again at each start.
 A replica now takes the lower of the two limits when it starts, and the group goes by the middle one of those, as before. Refusing to start was the other option. It would
 turn a slip that still leaves room into an outage. The limit is read by `automemlimit`, which knows both versions of cgroups and the limits of parents.
-A cgroup that several nodes share is counted in full by each. The choice has a unit test. We did not fill a shard under a real cgroup.
+A cgroup that several nodes share was at first [counted in full by each](bugs/1502-nodes-share-a-cgroup.md). The choice has a unit test. We did not fill a shard under a real cgroup.

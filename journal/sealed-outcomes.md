@@ -79,7 +79,7 @@ leads to the usual repair. That made repairs 15 times as common in the simulator
 ## What this leaves open
 
 - The list of files still grows, by 770 a year or by one for each 4 GiB. The frame holds about 380,000.
-- A scrub takes a day for each 0.45 TB, so most of a year for the largest history above.
+- A scrub took a day for each 0.45 TB, so most of a year for the largest history above. It now [aims at a week](bugs/1503-scrub-takes-months.md).
 - A replica that finds a bucket damaged only after all its peers have bound it cannot fetch it by name. It rebuilds
   itself under a new identity, as it does if a sealed file is missing at a start, and reads its whole history to see
   what it can keep.

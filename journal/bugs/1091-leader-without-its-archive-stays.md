@@ -1,6 +1,6 @@
 # 1091. A leader whose archive is away does not hand over
 
-Open. 2027-01-09. It is K65, which a review of the documents listed.
+Mended. 2027-01-09. It is K65, which a review of the documents listed.
 
 ## How it shows
 
@@ -16,4 +16,14 @@ The leader blamed itself whenever such a read failed. One old outcome was then a
 | all five | 0 of 599 | 133 |
 
 That passes the test, but lets any provider's question pause payments every few seconds when no hand-over can help. So it was not kept.
-A cure needs heartbeats to say whose archive answers, or lets followers answer from sealed files, as they do for proofs.
+
+## Fix
+
+Every replica reads one byte of a volume every 3 s. While that finds the archive away, it is reluctant to lead, as one that lacks files is. Heartbeats already say that, and a leader makes way only for a fitter one.
+The test above now passes. `TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched` now takes all five archives away, and checks that no leader changes.
+
+## Cost
+
+That read. While the preferred site's archive is away, it holds back the return of the other groups' leaders, as any unfit replica there does.
+
+## Attack

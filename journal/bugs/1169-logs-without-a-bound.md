@@ -1,13 +1,13 @@
 # 1169. A log grows without a bound while no second state can confirm it
 
-Open. 2027-01-09.
+Mended, but for a wait that is forced. 2027-01-09.
 
 ## How it showed
 
-K62 and K63. Three tests with the tag `findings` show them.
+K62 and K63. Three tests showed them.
 
 - `TestThreeSitesHaveAWitnessThoughTwoHaveCopiedTheThird` is back, with the same steps as before it was deleted.
-- In `TestTheLogOfThreeCopiesOfOneStateHasABound` and `TestTheLogOfAnOutvotedReplicaHasABound`, the log reaches 16 times its limit in 150 s.
+- In `TestTheLogOfThreeCopiesOfOneStateHasABound` and `TestTheLogOfAnOutvotedReplicaHasABound`, the log reached 16 times its limit in 150 s.
 
 ## Cause
 
@@ -18,12 +18,23 @@ In both cases the log is the only way to build a second state, so it cannot be c
 
 ## Fix
 
-None was built.
+- **Three copies.** Once a leader has four times the usual log, and only copies of its state agree with it, its machine stops leading. It still logs checks, nonces and changes of members.
+  When another state confirms its own, it steps down, and the next term is a usual one. Neither machine had to change.
+- **An outvoted replica** that is trying to fetch a checkpoint takes no entries beyond eight times the usual log.
+- **It goes back to its own confirmed checkpoint** once two peers are heard that have no state to give, and the rest have been silent for 3 s. It used to need all four.
 
-The three copies could stop proposing while they have no witness. Checks, nonces and changes of members must still commit, and the machines take it that a leader's proposal is accepted. So that is a change to the coordinator and the shard, and is still to be tried.
+Both tests of the bounds now pass, and also check that the group goes on afterwards. `TestAnOutvotedReplicaGoesBackToItsCheckpointBesideTwoPeers` fails without the last part.
 
-The outvoted replica's log grows only while no checkpoint reaches it, and only its own disk fills. It could stop acknowledging just before that, which would cost hardly more than the full disk does. That too is still to be tried.
+## Cost
+
+With two sites away, payments now wait once the outvoted replica has 4 GiB of log, by default, where they used to go on until its disk was full. They resume when its checkpoint has come.
+
+## What is left
+
+Three copies still settle nothing, and the first test still shows that. Their log still gains one empty check each second.
 
 ## A second reading
 
-A second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. For K28, [bug 1303](1303-limits-that-no-rule-removes.md) names the promise that waiting would break.
+Before the fix, a second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. For K28, [bug 1303](1303-limits-that-no-rule-removes.md) names the promise that waiting would break.
+
+## Attack

@@ -4,9 +4,8 @@ Open. 2027-01-09. No cure for any of these has been built, and only the first ha
 
 - **K67, lost marks and corrupt inodes.** A directory without its marks looks just like a backup that left them out, so it cannot be let vote by itself. A replica that cannot read its manifest does not know what it promised.
   At three sites the group must therefore wait, as `TestAGroupGoesOnThoughThreeSitesHaveLostBothMarks` shows under the tag `findings`. That one replica stops at every start is not forced: the log's files could get stand-ins, as a checkpoint's do. Nor is the limit of 2 GiB.
-- **K132, a shared cgroup.** To divide the limit by the number of nodes would refuse coins early beside small neighbours. Better, a replica would report the cgroup's limit less what its neighbours now use, since the group already polls those reports. That needs a test under a real cgroup.
-- **K108, one host's memory limit.** A leader that has read no peer's limit can refuse too early, or risk that all five run out of memory. It does the first. The cure is to put the limit in heartbeats, which needs a level.
 - **K27 and K77, wrong memory.** Whatever checks a value in one replica is in the same memory, and a bit can flip between the check and the use. Only a second replica can catch that, so each further kind of value needs a witness of its own.
-- **K128, old rot.** Outcomes are checked when they are read, so a late scrub delays a repair and gives no wrong answer. At a bounded rate, a pass over a history without a bound takes ever longer.
 - **A voter that was away cannot rejoin while every archive with a newer volume is away.** It must hold all that came before an entry that it helps to commit. To let it vote sooner would leave that volume with fewer than three copies.
 - **A volume that is lost everywhere may end all new backups.** That was not examined.
+
+[K132](1502-nodes-share-a-cgroup.md), [K108](251-one-hosts-memory-limit.md) and [K128](1503-scrub-takes-months.md) were on this list, and have since been mended.

@@ -20,7 +20,13 @@ Each replica reads its peers' limits at their admin ports, and the leader goes b
 
 ## Cost
 
-Four small requests from each shard replica every ten seconds. A replica that has reached no peer's admin port since it started still goes by its own limit.
+Four small requests from each shard replica every ten seconds.
+
+## Without the admin ports
+
+A replica that had reached no peer's admin port since it started still went by its own limit. That is K108, which a review of the documents listed.
+From level 2, each replica also sends its peers its limit twice a second, in the new message `Room`. Below that level the gap remains.
+`TestFromLevelTwoAShardAgreesOnItsLimitWithoutAdminPorts` shows both.
 
 ## Attack
 
