@@ -21,7 +21,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [56](56-copied-directories-stop-a-group.md) | Three copied directories stop a group for good, and the originals do not help | mended |
 | [57](57-new-host-discards-its-identity.md) | A moving replica's new host discards an identity that its group needs | mended |
 | [58](58-power-cut-hides-damage.md) | A power cut hides damage to the last synced record | mended |
-| [59](59-client-keeps-a-buffer-and-a-clock.md) | The client sends its caller's buffer again, and keeps the clock offset of `Dial` | mended |
 | [59](59-killed-wallet-create.md) | A killed `wallet create` leaves a wallet whose phrase nobody saw | mended |
 | [60](60-wrong-state-becomes-the-only-one.md) | A wrong state can become the only one | mended |
 | [61](61-returning-sites-stop-payments.md) | When two sites return, all payments stop, though the other three never failed | mended |
@@ -43,7 +42,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [77](77-repairs-that-never-end.md) | Repairs that never end | mended |
 | [78](78-drains-and-slow-audits.md) | Drains never end, and audits wait over 30 s behind a crawling one | mended |
 | [79](79-wallets-stop.md) | Wallets stop under a provider's limits, commands hang, and a kill locks out a sound store | mended |
-| [80](80-operators-commands.md) | The last operator's credential cannot be replaced, and a mistyped command succeeds | mended |
 | [80](80-short-of-descriptors-ignores-sigterm.md) | A replica that starts short of descriptors ignores SIGTERM | mended |
 | [81](81-costly-handshakes.md) | A stranger stops payments with costly TLS handshakes | mended |
 | [82](82-callers-exhaust-memory.md) | A few callers exhaust a validator's memory, and an operator a shard's | mended |
@@ -51,7 +49,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [84](84-stolen-validator.md) | A stolen validator takes every coin, and hides made money from every audit | mended |
 | [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
 | [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
-| [87](87-client-after-an-outage.md) | After an outage, the client's questions and resends fill a small provider's link | mended |
 | [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | mended |
 | [88](88-failing-seeds.md) | Fresh seeds of the simulator fail now and then | **partly mended** |
 | [89](89-stepped-clock.md) | A step of the machine's clock makes the checker report early expiries | mended |
@@ -284,7 +281,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [602](602-two-tokens-one-prefix.md) | A reservation's token begins like a caller's secret | mended |
 | [610](610-offer-without-its-term.md) | An offered log told of a commit without its term | mended |
 | [630](630-late-blame.md) | Blame that waits in a thin link unseats the shards' next leaders | mended |
-| [640](640-slow-drain-after-a-return.md) | With busy cores, the leaders' return leaves a backlog for over two seconds | **partly mended** |
+| [640](640-slow-drain-after-a-return.md) | With busy cores, the leaders' return leaves a backlog for over two seconds | mended |
 | [660](660-a-base-crowds-out-the-logs.md) | A base crowds the logs off the backup's link | mended |
 | [661](661-a-group-waits-for-a-lagging-replica.md) | With all five sites back, a group waits minutes for a replica that had fallen behind | **open** |
 | [680](680-pre-votes-counted-by-another-rule.md) | Pre-votes were counted by another rule than votes | mended |
@@ -347,7 +344,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [844](844-decimals-taken-for-minor-units.md) | The service takes "25.00" for 25 minor units | mended |
 | [845](845-small-answers-of-the-service.md) | Five small wrong answers of the service | mended |
 | [846](846-mirror-returns.md) | A mirror that returns after a restore without it pays and sells twice | mended |
-| [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | open |
+| [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | mended for `keyVersion` in JSON |
 | [848](848-receipt-url-changes.md) | `Pay` says "delivering" for a new `receiptUrl`, and never posts there | mended |
 | [849](849-stale-service-swallows-receipts.md) | A stale service takes receipts that its latest copy never gets | mended |
 | [850](850-late-after-a-restore.md) | After a restore, a request that was paid in time is called late | mended in part |
@@ -375,7 +372,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [885](885-small-faults-of-jobs-and-bundles.md) | Small faults of jobs and bundles | mended |
 | [886](886-a-new-disk-loses-the-choice-of-anchors.md) | A new disk loses the choice of anchors | mended |
 | [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
-| [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a journal |
+| [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a disk |
 | [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
 | [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended |
 | [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
@@ -383,12 +380,12 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [905](905-old-directory-empties-the-archive.md) | One start on an old directory empties the archive | mended |
 | [906](906-old-map-deletes-outcomes.md) | A coordinator with an old copy of the map deletes outcomes | mended |
 | [907](907-lost-archives-count-as-spare.md) | Archives that are lost or unreadable count as sound | mended |
-| [908](908-backlog-passes-for-the-usual-load.md) | A backlog passes for the usual load, and a burst costs three leaders | open |
+| [908](908-backlog-passes-for-the-usual-load.md) | A backlog passes for the usual load, and a burst costs three leaders | mended |
 | [909](909-new-disk-after-a-restore.md) | After a restore, a replica on a new disk never joins | mended |
 | [910](910-fetch-beside-a-coin-keys-bundle.md) | A restore's bundles are mixed with those of a coin key, and condemned | mended |
 | [911](911-slow-anchors-raise-no-alert.md) | A slow device for anchors is in no metric | mended |
 | [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | partly mended |
-| [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended from level 1 on |
+| [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended |
 | [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
 | [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for the cases below |
 | [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
@@ -400,11 +397,11 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1007](1007-list-is-called-unpaid.md) | A list is said to have no payment | mended |
 | [1008](1008-one-owner-holds-up-maintain.md) | One owner's stuck payment holds up every other's | mended |
 | [1009](1009-example-takes-one-sites-word.md) | `pay.mjs` believes one validator | mended |
-| [1010](1010-restore-beside-an-open-phrase.md) | A wallet shows things without its passphrase | mended in part |
-| [1011](1011-key-dated-afresh.md) | A forgotten key that is dated afresh pays again | open |
-| [1012](1012-large-wallet-files.md) | Damage to a large wallet file is found late, or ends the process | open |
-| [1013](1013-one-owner-uses-the-ration.md) | One customer can use up its provider's allowance of extra outputs | open |
-| [1014](1014-wallet-refuses-to-open.md) | A wallet refuses to open after some accidents, and its files never shrink | open |
+| [1010](1010-restore-beside-an-open-phrase.md) | A wallet shows things without its passphrase | mended |
+| [1011](1011-key-dated-afresh.md) | A forgotten key that is dated afresh pays again | mended in part |
+| [1012](1012-large-wallet-files.md) | Damage to a large wallet file is found late, or ends the process | mended in part |
+| [1013](1013-one-owner-uses-the-ration.md) | One customer can use up its provider's allowance of extra outputs | mended for a customer with one address, as each owner of the service has |
+| [1014](1014-wallet-refuses-to-open.md) | A wallet refuses to open after some accidents, and its files never shrink | mended in part |
 | [1015](1015-one-page-loses-change.md) | One lost page of a store loses a payment's change | mended |
 | [1040](1040-kept-bundles-found-a-second-ledger.md) | Four sites' kept bundles found a second ledger | partly mended |
 | [1041](1041-client-acts-on-a-ledger-that-went-back.md) | A client acts on a ledger that lacks a payment which it saw confirmed | partly mended |
@@ -414,22 +411,22 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1045](1045-build-drops-a-claimed-succession.md) | A build leaves out a succession that was claimed | partly mended |
 | [1046](1046-build-is-dated-ahead.md) | A build whose clock was ahead sets the new cluster's time | partly mended |
 | [1047](1047-revoked-provider-is-not-named.md) | The plan does not ask for a revoked provider's claims | mended |
-| [1048](1048-kept-bundle-puts-files-back.md) | A kept first bundle puts back its cluster file and credentials | partly mended |
-| [1080](1080-admitted-after-a-pause.md) | A paused coordinator confirms payments long after their expiry | mended, but for short pauses beside slow links |
+| [1048](1048-kept-bundle-puts-files-back.md) | A kept first bundle puts back its cluster file and credentials | mended, but for hosts behind address translation |
+| [1080](1080-admitted-after-a-pause.md) | A paused coordinator confirms payments long after their expiry | mended |
 | [1081](1081-settled-order-is-refused.md) | The repeat of a settled order is refused in an outage | mended |
 | [1082](1082-void-mint-stays-pending.md) | A mint that is pending when the issuer changes stays pending | mended |
 | [1083](1083-old-holders-mint-at-a-silent-coordinator.md) | The old holders can mint at a coordinator that missed `issuer expect` | mended from level 2 on |
-| [1084](1084-first-issuer-redeems-again.md) | The first issuer can redeem after it has been replaced | mended in part |
+| [1084](1084-first-issuer-redeems-again.md) | The first issuer can redeem after it has been replaced | mended from level 2 on |
 | [1085](1085-absent-shard-stops-a-coordinator.md) | One absent shard makes a coordinator refuse every payment | mended from level 2 on |
 | [1086](1086-one-validator-fools-the-issuers-report.md) | One stolen validator can fool `issuer report` | mended |
 | [1087](1087-refused-finalise-raises-the-level.md) | A refused `upgrade finalise` raises the level by one | mended |
 | [1088](1088-queued-audit-is-slow.md) | An audit that has waited its turn takes 30 s over one coin | mended |
-| [1089](1089-two-payments-with-one-tag.md) | Two payments with one tag are both called confirmed | open |
-| [1090](1090-stolen-leader-mints-for-a-former-issuer.md) | A coordinator's stolen leader can mint with a former issuer's keys | open |
-| [1091](1091-leader-without-its-archive-stays.md) | A leader whose archive is away does not hand over | open |
-| [1092](1092-forged-move-number.md) | A forged move number stops all later moves of a shard | open |
-| [1093](1093-old-keys-and-map-spoil-an-audit.md) | A validator whose keys and map have both gone back spoils an audit | open |
-| [1094](1094-unsaved-redeem-holds-its-coins.md) | A redeem whose file was never written holds its coins | open |
+| [1089](1089-two-payments-with-one-tag.md) | Two payments with one tag are both called confirmed | mended from level 2 on |
+| [1090](1090-stolen-leader-mints-for-a-former-issuer.md) | A coordinator's stolen leader can mint with a former issuer's keys | partly mended, from level 2 on |
+| [1091](1091-leader-without-its-archive-stays.md) | A leader whose archive is away does not hand over | mended |
+| [1092](1092-forged-move-number.md) | A forged move number stops all later moves of a shard | partly mended, from level 2 on |
+| [1093](1093-old-keys-and-map-spoil-an-audit.md) | A validator whose keys and map have both gone back spoils an audit | mended |
+| [1094](1094-unsaved-redeem-holds-its-coins.md) | A redeem whose file was never written holds its coins | mended |
 | [1120](1120-revocation-is-confirmed-too-soon.md) | A revocation is confirmed while only the map has it | mended in part |
 | [1121](1121-connections-outlive-their-credentials.md) | Connections outlive their certificates, and waiting calls their revocation | mended |
 | [1122](1122-one-copy-under-a-retired-authority.md) | One copy that a retired authority signed can become the map | mended |
@@ -449,11 +446,69 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended |
 | [1167](1167-forgotten-verdict.md) | A directory that is put back forgets that its state was outvoted | no bug |
 | [1168](1168-all-disks-fill.md) | All sites' disks fill at once | no loss |
-| [1169](1169-logs-without-a-bound.md) | A log grows without a bound while no second state can confirm it | open |
-| [1170](1170-frames-larger-than-a-trial.md) | A leader that loses only frames of over 9 KiB stays | open |
+| [1169](1169-logs-without-a-bound.md) | A log grows without a bound while no second state can confirm it | mended, but for a wait that is forced |
+| [1170](1170-frames-larger-than-a-trial.md) | A leader that loses only frames of over 9 KiB stays | mended from level 2 |
 | [1171](1171-faults-of-replicas-that-stay-open.md) | Faults of replicas that were read again, and stay open | open |
 | [1200](1200-check-misses-a-restores-last-seconds.md) | The independent check misses a double spend in a restore's last seconds | mended |
 | [1201](1201-one-failure-of-strace-fails-the-check.md) | One failure of strace fails the independent check | mended, though the failure was not reproduced |
 | [1202](1202-check-misses-spare-sites-and-lost-writes.md) | The independent check passes a false count of spare sites, and loses no unsynced write | partly mended |
 | [1203](1203-check-blames-the-cluster-for-its-own-slowness.md) | The independent check blames the cluster for its own slowness | mended as far as reading showed |
 | [1220](1220-keys-and-records-are-not-durable.md) | A new key, and a restore's record, may not survive a power cut | mended |
+| [1300](1300-time-locks-after-a-restore.md) | Time locks open early after a restore | partly mended |
+| [1301](1301-no-time-from-a-new-host.md) | A coordinator admits nothing while one of its three voters is a new host | mended |
+| [1302](1302-young-coordinator-outlasts-the-retention.md) | A coordinator that is younger than the retention keeps outcomes too long | mended |
+| [1303](1303-limits-that-no-rule-removes.md) | Wrong memory, a lone wrong state, and a time that stays ahead | open |
+| [1340](1340-groups-miss-their-turns.md) | A wrong clock or slow disks keep groups from moving together | mended |
+| [1341](1341-starved-replicas-measure-nothing.md) | Starved replicas never lengthen their timeouts, and keep losing their leaders | partly mended |
+| [1342](1342-slow-disks-spoil-elections.md) | On equally slow disks, most elections need several rounds | partly mended |
+| [1343](1343-leader-with-half-a-processor.md) | A coordinator's leader that has lost half its processor stays | mended in the simulator |
+| [1344](1344-third-slow-leader.md) | The third leader in a row may be slow for 30 s | partly mended |
+| [1345](1345-slack-outlasts-slow-links.md) | A failover is slow for half a minute after slow links | partly mended |
+| [1346](1346-flipped-timer.md) | A bit that flips in a timer while it is in use stops a leader's work | partly mended |
+| [1347](1347-new-host-is-no-source.md) | Three running voters elect no leader, because one is a new host | mended |
+| [1380](1380-one-validator-fools-the-client.md) | One stolen validator fools the Go client by default | mended, but for audits |
+| [1381](1381-validator-acts-on-a-ledger-that-went-back.md) | A validator acts on a ledger that lacks a payment which it saw confirmed | mended, for a validator that keeps running |
+| [1382](1382-coins-under-a-replaced-key.md) | New coins are made under a replaced coin key | mended, but for orders and payments with consents |
+| [1383](1383-flood-from-many-addresses.md) | A flood from many addresses keeps providers from connecting | mended, where anything tells the provider from the flood |
+| [1384](1384-restarted-client-forgets-revocations.md) | A client that starts again has forgotten who is revoked | mended, for a client that has run before and keeps state |
+| [1385](1385-one-caller-fills-a-small-validator.md) | One caller can use up a small validator's memory | mended for one caller |
+| [1386](1386-forgeries-double-the-cost.md) | A few forgeries double the cost of everybody's signatures | open |
+| [1387](1387-unread-connections-at-several-sites.md) | Connections that are heard but not read hold payments for four seconds | mended, in the sender's model |
+| [1388](1388-client-clock-and-addresses.md) | A client misreads the time on slow links or after a step, and misses a moved host | mended, but for a short window with a very low limit |
+| [1389](1389-limits-of-the-providers-protocol.md) | Three limits of the provider's protocol | open |
+| [1420](1420-fresh-wallet-needs-every-coordinator.md) | A wallet that has just been opened needs every coordinator | mended |
+| [1421](1421-service-waits-for-marks.md) | The service's payments take over two seconds at its start, or as two sites vanish | mended in part |
+| [1422](1422-order-is-booked-early.md) | An order is booked before it was sent | mended in part |
+| [1423](1423-reclaim-never-ends.md) | A reclaim never finds an old capture under a rate limit | mended |
+| [1424](1424-commands-exit-with-one.md) | `receive` and `pay-list` say that nothing happened, when only their output failed | mended |
+| [1425](1425-kill-test-depends-on-speed.md) | The test of killed wallets depends on the machine's speed | mended |
+| [1426](1426-give-up-through-an-old-service.md) | `pay-list --give-up` pays the list through a service of 1bac1a95 | mended |
+| [1427](1427-old-copy-calls-keys-unpaid.md) | An old copy calls paid keys unpaid, in four more ways | mended |
+| [1428](1428-old-store-looks-back-a-day.md) | A copy from before the upgrade looks back only a day for marks | mended |
+| [1429](1429-crash-leaves-no-mark.md) | A sale gets no mark if the wallet is killed just after it | mended |
+| [1430](1430-rejected-order-settles.md) | A rejected order settles after a restore | mended |
+| [1431](1431-clock-step-upsets-the-marks.md) | A step of the host's clock makes a store stale, or ends its marks | mended |
+| [1432](1432-second-list-waits-and-pays.md) | A second try at a list waits for the first, and then pays it all again | mended |
+| [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended |
+| [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended |
+| [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended |
+| [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | partly mended |
+| [1462](1462-build-does-not-use-all-its-evidence.md) | A restore passes over evidence of a lost succession, a wrong clock or a short file | partly mended |
+| [1463](1463-status-overstates-spare-sites.md) | The status counts on shared machines, removed files and ways that lose jumbo packets | partly mended |
+| [1464](1464-fork-hides-a-revocation.md) | A node on one side of a fork admits whom the other has revoked | mended |
+| [1465](1465-founding-from-parts-of-sites.md) | `refound-map` loses a confirmed revocation if only parts of three sites answer | mended |
+| [1466](1466-renewed-certificate-stays-good.md) | A renewed node's old certificate stays good | mended among the nodes |
+| [1467](1467-retired-authority-extends-a-store.md) | A retired authority can add to a backup's store | partly mended |
+| [1468](1468-returning-site-never-learns-the-map.md) | A returning site whose admin ports are blocked never learns of a move | mended |
+| [1469](1469-backups-clock-sets-the-restored-time.md) | A slow clock on the backup's host puts a restored cluster's time ahead | mended |
+| [1470](1470-status-leaves-ways-untried.md) | The status counts on four kinds of way that it never tried | mended |
+| [1471](1471-new-replica-without-a-map-is-never-founded.md) | A new shard that first starts after `authority replace` is never founded | mended |
+| [1472](1472-jobs-and-revocations-time-out-on-slow-networks.md) | Jobs stand still, and revocations time out, once round trips take over two seconds | mended |
+| [1473](1473-small-faults-of-the-operators-tools.md) | Small faults of restores, anchors and rotations | mended |
+| [1474](1474-status-starves-a-shared-machine.md) | The status costs groups their leaders, and is then critical | partly mended |
+| [1475](1475-removed-node-under-a-new-authority.md) | After a change of authority, a removed node's kept directory holds up the next | partly mended |
+| [1500](1500-thin-link-changes-source.md) | Behind a thin link, a replica keeps changing the source of its checkpoint | mended in part |
+| [1501](1501-overlapping-audits-wait.md) | While a shard is away, overlapping audits take over a minute to say "try again" | mended |
+| [1502](1502-nodes-share-a-cgroup.md) | Nodes that share a cgroup each count its whole limit | mended |
+| [1503](1503-scrub-takes-months.md) | Rot in old outcomes goes unseen for months | mended, within a bound |
+| [1540](1540-copies-of-look-ups-swamp-a-shard.md) | Copies of look-ups swamp a busy shard | mended |
