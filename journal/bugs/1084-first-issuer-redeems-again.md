@@ -1,6 +1,6 @@
 # 1084. The first issuer can redeem after it has been replaced
 
-Mended from level 2 on. 2027-01-09. It was K42, which an attack on format 3 found.
+Mended in part. 2027-01-09. It was K42, which an attack on format 3 found.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ The first change of issuer cannot be called off while a coordinator is out of re
 ## A group that has seen no such order
 
 It took the redeem if the first issuer was expected again by another program than this release's. Groups now [tell one another](1090-stolen-leader-mints-for-a-former-issuer.md) within a few seconds (`TestTheFirstIssuerRedeemsNothingAtAnyHome`).
-Below level 2 no log can hold that, and a succession from then is told of only once a later order has settled.
+One that has yet to hear still takes it (`TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing`). Below level 2 no log can hold that, and a succession from then is told of only once a later order has settled.
 
 ## Attack
 

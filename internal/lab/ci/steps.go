@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"kestrel.example/kestrel/internal/lab/planted"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // These do not follow the number of cores, or giving a step fewer cores would ease it.
 const (
 	simSeeds        = 320
+	newestSeeds     = 160 // more, at the newest level
 	waitsSeeds      = 12
 	chaosPerSecond  = 3200
 	faultsPerSecond = 8000
@@ -183,6 +185,9 @@ func (p *planner) labRuns() []*job {
 	lab := func(step, arguments string, values ...any) *job {
 		return p.lab(step, step, strings.Fields(fmt.Sprintf(arguments, values...)+" --seed "+p.seed)...)
 	}
+	newest := lab("sim", "sim --level %d --seeds %d --json", release.Newest, newestSeeds)
+	newest.name = "newest level"
+
 	chaos := lab("chaos", "chaos --rate %d --duration 60s --json", chaosPerSecond)
 	chaos.lane, chaos.lacks = loaded, p.lacksCores(loadCores)
 
@@ -193,7 +198,7 @@ func (p *planner) labRuns() []*job {
 	faults.lane, faults.cores, faults.lacks, faults.onRequest = quiet, float64(len(p.cpus)), p.lacksCores(loadCores), true
 
 	return []*job{
-		lab("sim", "sim --seeds %d --json", simSeeds),
+		lab("sim", "sim --seeds %d --json", simSeeds), newest,
 		lab("waits", "sim --fault each --whole --seeds %d --json", waitsSeeds),
 		chaos, faults,
 	}

@@ -30,7 +30,7 @@ type changer struct {
 
 func newChanger(c *cluster, t *traffic) *changer {
 	p := &c.plan
-	return &changer{simulation: c.simulation, cluster: c, traffic: t, latest: new(p.layout.Topology()), spares: p.withSpares(), unused: uint16(p.layout.Shards)}
+	return &changer{simulation: c.simulation, cluster: c, traffic: t, latest: new(c.firstTopology(p.layout)), spares: p.withSpares(), unused: uint16(p.layout.Shards)}
 }
 
 // withSpares is the layout of genesis and the groups that may be added to it.

@@ -48,6 +48,7 @@ func newKeeper(c *cluster) *keeper {
 		endpoints[name] = endpointOf(name, "first")
 	}
 	k.latest = clustermap.New(c.plan.layout, endpoints)
+	k.latest.Topology.Level = max(k.latest.Topology.Level, c.Level)
 	for site := range protocol.Site(protocol.Sites) {
 		k.latest.Accept(providerAt(site), firstSerial(site))
 	}

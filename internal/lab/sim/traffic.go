@@ -27,7 +27,7 @@ func (t *traffic) connect(cluster workload.Cluster, remembered int) {
 		Cluster: cluster, Random: r.Rand, Network: g.network,
 		Expiry:          func() int64 { return r.wall().Add(r.Between(r.plan.shortestExpiry, r.plan.window)).Unix() },
 		AdmissionWindow: r.plan.window,
-		BothFormats:     r.plan.layout.Topology().Level >= release.Stamps,
+		BothFormats:     r.firstTopology(r.plan.layout).Level >= release.Stamps,
 
 		Signer: g.population.NewSigner(r.Rand.Uint64()),
 		Payees: append(slices.Clone(g.holders), workload.TwoOfThree), Merchants: g.merchants,

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/dispatch"
+	"kestrel.example/kestrel/money"
 )
 
 // No owner has signed this swap, and without a checker only its validator could know.
@@ -64,4 +65,15 @@ func TestTheClustersTimeIsRightSoonAfterItsClocksAre(t *testing.T) {
 	if lead := r.Host(validator).Process().(*dispatch.Dispatcher).ClockLead(); lead > 0 {
 		t.Errorf("a minute after the clocks were corrected, the cluster's time is %v ahead", lead)
 	}
+}
+
+// The second group has yet to hear of the succession, and this map was not made by this release's `kestrel issuer expect`.
+func TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing(t *testing.T) {
+	s := newStage(t)
+	first, spare := s.coinAt(left), s.coinAt(left)
+	a := s.open(first, spare).expecting(heir.Owner(), protocol.IssuerDate{Version: 7})
+	succession, _ := a.toHeir(first)
+	a.ends(succession, protocol.Confirmed)
+	other := s.elect(1).expecting(issuer.Owner, protocol.IssuerDate{Version: 8})
+	other.ends(other.order(money.Redeem, 5, coins{spare}, nil), protocol.TooEarly)
 }

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -28,8 +29,12 @@ func TestAStampsVerdictDoesNotDependOnItsNeighbours(t *testing.T) {
 				named = (named + 1) % len(keys)
 			}
 			name, mac := sha256.Sum256(keys[named][:]), hmac.New(sha256.New, keys[named][:])
-			mac.Write(wire.Marshal(nil, s.Code))
-			s.Stamp, want[i] = protocol.NewStamp(checker(named), protocol.Seal(mac.Sum(name[:keyNameBytes]))), Short
+			level, fits := release.Stamps, Short
+			if s.Tail[0] = byte(i); rapid.IntRange(0, 3).Draw(t, "level") > 1 {
+				level, fits, name[0] = release.Guards, Good, name[0]^1
+			}
+			mac.Write(wire.MarshalAt(level, nil, s.Code))
+			s.Stamp, want[i] = protocol.NewStamp(checker(named), protocol.Seal(mac.Sum(name[:keyNameBytes]))), fits
 			switch harm := rapid.IntRange(0, 15).Draw(t, "harm"); {
 			case named == 2:
 				want[i] = Unknown
