@@ -12,7 +12,7 @@ The pruner's clock started at the retention's date, unless it was set by the log
 
 ## Fix
 
-The clock starts no earlier than the ledger's oldest payment, which replaces that special case. The test is `TestACoordinatorThatIsYoungerThanTheRetentionPrunesOnTime`. It costs nothing.
+The clock starts no earlier than the ledger's oldest payment, which replaces that special case. The test is `TestACoordinatorThatIsYoungerThanTheRetentionPrunesOnTime`. The tester's script holds. It costs nothing.
 
 ## Attack
 

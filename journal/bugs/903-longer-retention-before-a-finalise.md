@@ -18,7 +18,7 @@ The review suggested pruning nothing at level 0. That would have left the guess 
 
 ## Cost
 
-Outcomes are kept longer, by the time between the retention's start and the last change of leader at level 0.
+Outcomes are kept longer, by the time between the retention's start, or [the oldest outcome](1302-young-coordinator-outlasts-the-retention.md) if that is later, and the last change of leader at level 0.
 
 ## Attack
 

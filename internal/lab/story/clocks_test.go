@@ -185,9 +185,9 @@ func TestALeapOfLogTimePrunesNoOutcomeEarly(t *testing.T) {
 }
 
 // Bug 293.
-func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) { lengthenWhileLogTimeIsAhead(t, true) }
+func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) { lengthenWhileLogTimeIsAhead(t, 0) }
 
-func lengthenWhileLogTimeIsAhead(t *testing.T, baseLevelMayForget bool) {
+func lengthenWhileLogTimeIsAhead(t *testing.T, secondsBeforeElection int64) {
 	const short, long = 2 * windowSeconds, 4 * windowSeconds
 	for _, order := range [][]string{{"leap", "lengthen"}, {"lengthen", "elect", "leap"}, {"leap", "lengthen", "elect"}, {"finalise", "leap", "lengthen", "elect"}} {
 		t.Run(strings.Join(order, ","), func(t *testing.T) {
@@ -210,7 +210,6 @@ func lengthenWhileLogTimeIsAhead(t *testing.T, baseLevelMayForget bool) {
 					s.agreed = from + s.lead + int64(s.now/time.Second)
 				}
 			}
-			var forgotten int64 // the seconds that a leader at the base level cannot pass on
 			for _, step := range order {
 				switch runUntil(s.agreed - s.lead + 1); step {
 				case "finalise":
@@ -221,15 +220,14 @@ func lengthenWhileLogTimeIsAhead(t *testing.T, baseLevelMayForget bool) {
 				case "lengthen":
 					keep(long)
 				case "elect":
+					runUntil(s.agreed - s.lead + secondsBeforeElection)
 					leader = leader.successor()
-					if leader.SetTopology(topology); baseLevelMayForget && order[0] != "finalise" {
-						forgotten = s.agreed - s.lead - from
-					}
+					leader.SetTopology(topology)
 				}
 			}
 			runUntil(p.Expiry + long - short/4)
 			leader.expectOutcome(p, protocol.Confirmed)
-			runUntil(p.Expiry + long + forgotten + short/4)
+			runUntil(p.Expiry + long + short/4)
 			leader.expectOutcome(p, protocol.Pruned)
 		})
 	}

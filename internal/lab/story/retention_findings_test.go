@@ -4,4 +4,6 @@ package story
 
 import "testing"
 
-func TestANewLeaderOfTheBaseLevelPrunesOnTime(t *testing.T) { lengthenWhileLogTimeIsAhead(t, false) }
+func TestANewLeaderOfTheBaseLevelPrunesOnTime(t *testing.T) {
+	lengthenWhileLogTimeIsAhead(t, 2*windowSeconds)
+}
