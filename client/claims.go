@@ -40,24 +40,24 @@ func writeClaims(w io.Writer, config Config, period claims.Period, list iter.Seq
 	return claims.Write(w, config.Network, period, config.TLS.Certificates[0], list)
 }
 
-// ErrJournalLine marks a line of a journal that is damaged, or lines that were removed for lack of room. The lines after them can still be read.
+// ErrJournalLine marks a line of a journal that is damaged, or lines that the default journal could not keep. The lines after them can still be read.
 var ErrJournalLine = errors.New("the line is damaged")
 
-type trimmedError struct {
+type gapError struct {
 	dir   string
 	until time.Time
 }
 
-func (e trimmedError) Error() string {
-	return fmt.Sprintf("%s: the payments up to %s were removed for lack of room", e.dir, e.until.UTC().Format(time.RFC3339))
+func (e gapError) Error() string {
+	return fmt.Sprintf("%s: payments up to %s are missing, for lack of room or of a sound disk", e.dir, e.until.UTC().Format(time.RFC3339))
 }
 
-func (trimmedError) Unwrap() error { return ErrJournalLine }
+func (gapError) Unwrap() error { return ErrJournalLine }
 
 // ReadJournal yields the claims in a [Config.Journal] from some time on. Clients may be writing to it.
 func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 	return func(yield func(Claim, error) bool) {
-		if until := loadState[time.Time](stateDir(dir), trimmedFile); until.After(since) && !yield(Claim{}, trimmedError{dir, until}) {
+		if until := gapUntil(dir); until.After(since) && !yield(Claim{}, gapError{dir, until}) {
 			return
 		}
 		// Copies with other signatures share a ref, and a question does not say which was confirmed. So all are claimed.

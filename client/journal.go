@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"strconv"
@@ -23,6 +24,8 @@ const (
 	// DefaultJournalBytes bounds a journal that nobody has chosen a disk for. It holds about a million retail payments,
 	// and a restore needs only those that came after the backup's last copy.
 	DefaultJournalBytes = 1 << 30
+	// unbounded is the room of any other.
+	unbounded = math.MaxInt64
 
 	// journalInterval is the time between tries of a disk that fails, and between looks for payments that wait too long.
 	journalInterval = 40 * time.Millisecond
@@ -39,7 +42,7 @@ const (
 	lineTold       = 'T' // has a ref, and not a payment
 )
 
-// ErrJournal means that the journal cannot be written. Until it can, no new payment is sent, and no confirmation is reported.
+// ErrJournal means that a journal which the config names cannot be written. Until it can, no new payment is sent, and no confirmation is reported.
 var ErrJournal = errors.New("the journal of confirmed payments cannot be written: mend its disk, and send this payment again")
 
 // A journal keeps confirmed payments in a directory, which several clients may share. A line has its kind, the Unix time, and a payment in base64.
@@ -48,6 +51,8 @@ var ErrJournal = errors.New("the journal of confirmed payments cannot be written
 // Lines are numbered, so that an answer can wait for its own (held.go).
 type journal struct {
 	files       journalFiles  // which only run uses
+	droppedAt   time.Time     // when run last dropped lines
+	gapOwed     bool          // the directory does not say so yet
 	wanted      chan struct{} // somebody waits for a line
 	stop, ended chan struct{}
 
@@ -69,7 +74,7 @@ func (c *Client) journalFor(kept bool) *journal {
 	return c.journal
 }
 
-func openJournal(dir string) (*journal, error) { return openJournalWithin(dir, math.MaxInt64) }
+func openJournal(dir string) (*journal, error) { return openJournalWithin(dir, unbounded) }
 
 func openJournalWithin(dir string, maxBytes int64) (*journal, error) {
 	j := &journal{files: journalFiles{dir: dir, maxBytes: maxBytes}, wanted: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), tried: make(chan struct{})}
@@ -204,6 +209,23 @@ func (j *journal) close() {
 	}
 }
 
+// write fails only for a journal that the config names. Nobody has asked for the default
+// one, so that stops no payment: it drops what its disk refuses, and notes the gap as soon as it can.
+func (j *journal) write(lines []byte) error {
+	err := j.files.write(lines)
+	if j.files.maxBytes == unbounded {
+		return err
+	}
+	if err != nil {
+		if time.Since(j.droppedAt) > time.Minute {
+			slog.Warn("the Kestrel client's default journal cannot be written, so a restore could lose these payments", "error", err)
+		}
+		j.droppedAt, j.gapOwed = time.Now(), true
+	}
+	j.gapOwed = j.gapOwed && noteGap(j.files.dir, j.droppedAt) != nil
+	return nil
+}
+
 func (j *journal) run() {
 	defer close(j.ended)
 	defer j.files.end()
@@ -225,7 +247,7 @@ func (j *journal) run() {
 		if len(lines) == 0 {
 			continue
 		}
-		err := j.files.write(lines)
+		err := j.write(lines)
 		j.mu.Lock()
 		if j.failure = err; err == nil {
 			lines, j.synced = lines[:0], upTo

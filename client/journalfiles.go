@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/money"
 )
 
@@ -18,8 +20,8 @@ const (
 	journalPattern  = "payments-*.journal"
 	// filesInFullJournal is how many files share a journal's room.
 	filesInFullJournal = 16
-	// trimmedFile holds the time up to which payments have been removed for lack of room.
-	trimmedFile = "trimmed.json"
+	// gapPrefix begins the name of a file, which ends in the Unix time up to which payments may be missing. It is empty, so that a full disk takes it.
+	gapPrefix = "lacks-until-"
 )
 
 // journalFiles writes a journal's directory. Each file has one writer.
@@ -132,12 +134,36 @@ func (f *journalFiles) trim() {
 	for room := f.maxBytes; len(files) > 0 && files[0].Size() <= room; files = files[1:] {
 		room -= files[0].Size()
 	}
-	if len(files) == 0 || stateDir(f.dir).save(trimmedFile, files[0].ModTime()) != nil {
+	if len(files) == 0 || noteGap(f.dir, files[0].ModTime()) != nil {
 		return
 	}
 	for _, info := range files {
 		os.Remove(filepath.Join(f.dir, info.Name()))
 	}
+}
+
+// gapUntil returns the time up to which a journal may lack payments, or the zero time.
+func gapUntil(dir string) (until time.Time) {
+	names, _ := fs.Glob(os.DirFS(dir), gapPrefix+"*")
+	for _, name := range names {
+		if unix, err := strconv.ParseInt(name[len(gapPrefix):], 10, 64); err == nil && time.Unix(unix, 0).After(until) {
+			until = time.Unix(unix, 0)
+		}
+	}
+	return until
+}
+
+func noteGap(dir string, until time.Time) error {
+	path := func(t time.Time) string { return filepath.Join(dir, fmt.Sprint(gapPrefix, t.Unix())) }
+	before := gapUntil(dir)
+	if !until.After(before) {
+		return nil
+	}
+	if err := cmp.Or(os.WriteFile(path(until.Add(time.Second)), nil, 0o600), durable.SyncDir(dir)); err != nil {
+		return err
+	}
+	os.Remove(path(before)) // it only takes room
+	return nil
 }
 
 // firstConfirmed returns the expiry of a file's first confirmed payment, if it has any.

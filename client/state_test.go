@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/memnet"
@@ -51,4 +54,27 @@ func TestARestartedClientRemembersWhoIsRevoked(t *testing.T) {
 		t.Errorf("Dial returned %v", err)
 		c.Close()
 	}
+}
+
+func TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		_, config := start(t)
+		c, dir, began := dial(t, config), filepath.Join(config.StateDir, "journal"), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		os.RemoveAll(dir)
+		for i := range uint16(2) {
+			if r, err := c.Submit(ctx, spend(c.Info(), i)); !r.Confirmed() {
+				t.Fatalf("payment %d got %v, %v", i, r, err)
+			}
+			os.Mkdir(dir, 0o700)
+		}
+		var errs []error
+		for _, err := range client.ReadJournal(dir, began) {
+			errs = append(errs, err)
+		}
+		if confirmed, _ := countClaims(dir); confirmed != 1 || !errors.Is(errors.Join(errs...), client.ErrJournalLine) {
+			t.Errorf("%d are claimed, with the errors %v", confirmed, errs)
+		}
+	})
 }

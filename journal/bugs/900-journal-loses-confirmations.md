@@ -38,7 +38,8 @@ With a journal, each confirmation waits for one or two syncs of its disk. Most p
 ## The default
 
 A client kept no journal unless `Config.Journal` was set. It now keeps one of up to 1 GiB in the user's state directory, unless its caller says that it keeps the bytes, as the wallet does. [The options](../client-defaults.md).
-The tests are `TestAClientKeepsAJournalByDefault` and `TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks`. A program that sets nothing now waits for a sync, keeps payments unencrypted in its home, and sends nothing while that disk is full.
+The tests are `TestAClientKeepsAJournalByDefault` and `TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks`. A program that sets nothing now waits for a sync, even one that hangs, and keeps payments unencrypted in its home.
+At first it also sent nothing while that disk was full, which a second reader judged to break released programs. It now goes on, and marks its claims as partial with an empty file (`TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks`). A disk that never takes even that leaves only a line in the log.
 
 A program with no writable home logs so, and has no journal: it has nowhere to put one, and to refuse would stop programs that the released manual allows (`TestAProgramWithNoHomeStillPays`). A container's home may not outlast it.
 

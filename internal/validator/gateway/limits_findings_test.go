@@ -46,3 +46,10 @@ func TestNobodyCanGuessTheValueOfAnothersCoin(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1382.
+func TestNoNewCoinIsMadeUnderAReplacedCoinKeyInItsFirstHour(t *testing.T) {
+	r := newRig(t)
+	r.replaceCoinKey(oldKeyGrace / 2)
+	r.expect("a new coin of version 0", r.paymentUnder(0), api.Reason_REASON_KEY_VERSION_NOT_IN_USE)
+}
