@@ -44,6 +44,8 @@ After nearly all of a group's hosts were starved, a failover is slower for up to
 ## What is left
 
 Heartbeats and probes keep their pace however slow a processor is. If a frame costs 2 ms, all is well. At 3 ms, which is 300 times the usual, they fill any leader's processor, and the lead goes round without end.
+We tried rarer heartbeats to peers whose round trips are long, and rarer probes of a silent group. In five seeds the worst wait at 3 ms fell from 51 to 9 s, but the lead still went round, and at 4 ms three passed 30 s.
+That would also slow the finding of a late leader, so we did not keep it.
 `TestProcessorsThatHeartbeatsNearlyFillGoOnSettling` is expected to fail.
 
 ## Attack

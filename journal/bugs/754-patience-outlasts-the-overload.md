@@ -15,3 +15,8 @@ Each validator also kept what it had been given at its own last answer.
 
 The measure stops where more would change nothing, and falls while no answers come. No validator has more than it now calls for. So the extra time is gone 1.3 s after the long waits are.
 `TestLongWaitsThatAreOverDelayNoFailover` fails without that.
+
+## What is left
+
+A site that is lost within that time is still left late (K138). After waits of a second, its payments took 1.2 s, which is within the promised two.
+`TestASiteThatIsLostJustAfterABacklogIsLeftInTime` asks for the usual 0.55 s, and is expected to fail. No cure has been tried, since that silence looks like a starved validator's.

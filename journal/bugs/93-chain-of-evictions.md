@@ -82,3 +82,9 @@ A second reader gave the first two sites, within two seconds of each other, a de
 A payment waited over two seconds in 16 runs, where before it did in 9.
 
 A tester later held real links at four fifths of the load for one spell, which cost under two seconds.
+
+## 2027-01-09: passing entries on whenever the link has a queue
+
+We had any leader do that for ten seconds after its followers' round trips had grown, which halves what it sends. The open test then passed.
+But busy processors lengthen those round trips too, and passing on makes them busier ([bug 640](640-slow-drain-after-a-return.md)). At 0.8 of the processors, waits reached 4.9 s with no fault. So we did not keep it.
+It needs a sign of a full link that a want of cores cannot imitate.

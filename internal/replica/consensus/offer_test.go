@@ -19,3 +19,15 @@ func TestAnOfferTellsOfNoCommitWithoutItsTerm(t *testing.T) {
 		t.Errorf("it has committed %v, and has saved term %d", stale.published.Commit, stale.published.DurableTerm)
 	}
 }
+
+// Bug 1348.
+func TestACandidateIsOfferedNoEntries(t *testing.T) {
+	holder, candidate := newLoneNode(t), newLoneNode(t)
+	holder.take(0, entriesAfter(origin, 2, 2))
+	candidate.take(0, entriesAfter(origin, 2, 1))
+	candidate.published.Stands = true
+	holder.Hear(holder.view.Hear(&peers.Heartbeat{ID: peers.FoundingID(2), Log: candidate.published, Leadership: peers.Leadership{WantsLog: true}}, 0))
+	if len(holder.sent[2]) > 0 {
+		t.Errorf("it was sent a %T", holder.sent[2][0])
+	}
+}
