@@ -87,13 +87,20 @@ func TestAnOutvotedReplicaRenewsItsCopyFromAPeer(t *testing.T) {
 // No peer's checkpoint reaches c, so its own, and all the log after that, must stay.
 func TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog(t *testing.T) {
 	withDurableAnchors(t)
-	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
+	loseTwoDisksBesideAnOutvotedReplica(t, 4<<10) // which soon reaches its bound
+	loseTwoDisksBesideAnOutvotedReplica(t, 64<<10)
+}
+
+func loseTwoDisksBesideAnOutvotedReplica(t *testing.T, logBytes int) {
+	g := foundGroup(t, 1, Limits{LogBytes: logBytes, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)
 	g.crash(g.d, g.e)
 	g.drop(func(_, to *node, m message) bool { return to == g.c && is[fileFrame](m) })
 	g.c.toy.skew++
+	lastRight := g.c.self.Applied
 	g.Run(time.Minute)
+	g.require(g.c.self.Saved <= lastRight, "c's checkpoint is of its wrong state")
 	g.crash(g.a, g.b)
 	g.a.host.Disk.Wipe()
 	g.b.host.Disk.Wipe()
