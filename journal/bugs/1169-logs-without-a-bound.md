@@ -21,7 +21,8 @@ In both cases the log is the only way to build a second state, so it cannot be c
 - **Three copies.** Once a leader has four times the usual log, and only copies of its state agree with it, its machine stops leading. It still logs checks, nonces and changes of members.
   When another state confirms its own, it steps down, and the next term is a usual one. Neither machine had to change.
 - **An outvoted replica** that is trying to fetch a checkpoint takes no entries beyond eight times the usual log.
-- **It goes back to its own confirmed checkpoint** once two peers are heard that have no state to give, and the rest have been silent for 3 s. It used to need all four.
+- **It goes back to its own confirmed checkpoint** once two peers are heard that have no state to give, and none has had one for 3 s. It used to need all four.
+  A first try went back at once, even while the two that had outvoted it were briefly in dispute. A planted bug that was no longer caught showed that.
 
 Both tests of the bounds now pass, and also check that the group goes on afterwards. `TestAnOutvotedReplicaGoesBackToItsCheckpointBesideTwoPeers` fails without the last part.
 
