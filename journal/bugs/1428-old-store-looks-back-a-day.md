@@ -24,4 +24,4 @@ A store of an earlier release that has idled for a month needs about 100 s for i
 
 ## Attack
 
-A second tester's new and empty store of 1bac1a95 took 88 s over its first receipt. One with no line now looks from a day before that release last checked it, or else wrote it. So an unused store that is put back without its file's time still looks back only a day. That was tried only by hand.
+A second tester's new and empty store of 1bac1a95 took 88 s over its first receipt. One with no line now looks from a day before that release last checked it. That was tried only by hand.
