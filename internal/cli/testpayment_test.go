@@ -143,7 +143,7 @@ func TestARevokedNodeStopsByItself(t *testing.T) {
 	for _, node := range revoked {
 		c.await(node.String()+" has stopped", func() bool { return !c.Running(node) })
 	}
-	if reports := c.Admin.Gather(c.ctx); len(reports) != len(c.Config.AllNodes())-len(revoked) || len(c.Crashes()) > 0 {
+	if reports := c.Reports(c.ctx); len(reports) != len(c.Config.AllNodes())-len(revoked) || len(c.Crashes()) > 0 {
 		t.Errorf("%d nodes are heard, and these have crashed: %v", len(reports), c.Crashes())
 	}
 }
