@@ -678,7 +678,7 @@ The readers read these changes, and did not run them. Numbers are those of bugs.
 | `TestABuildNoticesALostSuccession` | succession inline | the same, from a helper | shared with 1045's test | as strict |
 | node/founding_test.go, helper founders | ports have no report | a report, with no replica by default | 23957615 | as strict |
 | planted two-peers-found-a-replica | Majority-1 | needed-1 | follows the code; the same for a fresh bundle | as strict |
-| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` (`start`, whose body is now `startAt`) | founded at the newest level, which was 1 | founded at level 1 | the release cannot run at level 2 | no second reader |
+| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` (`start`, whose body is now `startAt`) | founded at the newest level, which was 1 | founded at level 1 | the release cannot run at level 2 | as strict |
 
 `credential revoke` now hands the map to every node that it reaches. That eases the unchanged revocations in `chaos` and `independent`, where the operator can reach a site that is cut off.
 `TestALinkThatThinnedALittleWhileItWasQuietIsNoticedInASecond` has the old limit but not the old form, which asked for a queue where this asks for blame.
@@ -703,3 +703,64 @@ The three laxer changes were then undone or narrowed as the reader asked: rule 1
 | the plan `unsynced` | None. | Power cuts lose unsynced writes. | S1. | Keep. It only adds. |
 | CI's schedule | Jobs started by their recorded costs. | They also wait for the measured load to fall, while 75 min allow. | Jobs starved each other. | Keep. No test's limit, workload or seed changes, and none is skipped or rerun. It mends no miss of 2 s under load. Its estimate leaves out running jobs, so time a full run against the 90 min. |
 | `restore`, `stalls`, `mustBalance`, `isReady` | | Code moved. | | No change. |
+
+## Since b908cb09
+
+2027-01-09. Each verdict is that of a reader who did not write the change.
+
+| test | change | verdict |
+|---|---|---|
+| `TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched` | All five archives are away, not one, and the term must stay the same. | As strict. It watches requests, so it needs no peer that could answer. Its planted bug was run, and is still caught. |
+| `TestALeaderWhoseArchiveIsAwayMakesWay` | Loses the tag `findings`. | The same steps. |
+| `TestTheLogOfThreeCopiesOfOneStateHasABound`, `TestTheLogOfAnOutvotedReplicaHasABound` | Lose that tag, and the group must go on afterwards. | Stricter. |
+| `TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog` | Gains a second size of log, and a check of the checkpoint. | Stricter. |
+| `TestEachRoleMaySendOnlyItsOwnMessages`, the sample messages, `extremeFrames` | Gain `Room`. | As strict. The simulator ignores `Room`, so the forgery test says nothing of it. |
+| The audit's stand-in coordinator | Adds `cutShort` to its number. | As strict: that is zero in the old tests. |
+| Three wallet tests of old copies | The ledger loses its marks first. | As strict. They keep their checks, and only the machine's own guards can pass them. |
+| Planted bugs acks-without-a-checkpoint and old-states-keep-an-outvoted-replica-waiting | Refitted to the new code. | The same faults, by reading. |
+| `TestALyingHomeSiteIsOutvotedInTimeWithTwoSitesGone` | Its control asks under `WithOneSite`. | As strict. |
+| The client's stubs, `stubbed` and `fiveSites` | They set `OneSite`. | As strict for one site. Their limits are not held for the new default. |
+| The client's fake clusters | They get a state directory. | As strict. |
+| `TestOneCustomerCannotUseUpItsProvidersPayrolls` | The customer takes a new key for each split. | As strict. |
+| `TestAClientLeavesAFalseListOnceAnHonestSiteAnswers` | Fifty more look-ups. | Stricter. |
+| `TestARestartedClientDoesNotActOnALedgerThatLacksItsConfirmation` | It lost its tag. | Unchanged. |
+| `TestAbandonedPaymentIsChargedOnlyIfItSettled`, `TestAPaymentThatHasChangedIsNotAskedAbout` | An argument, and a name. | As strict. |
+| `TestNoNewCoinIsMadeUnderAReplacedCoinKey` | It was an expected failure. The key is now two hours old. | Narrower: the first hour is still open, as the known issues say. |
+| `TestAFirstDialFindsAMovedHostThoughItsOldAddressRefuses` | It was an expected failure. It dials `Patiently`. | Narrower: the operator's commands still fail, and no test now shows that. |
+| `TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers`, `TestASecondUnpackingOfABundleFoundsNothing`, `TestKeptBundlesFoundNothingWhileTheFifthSiteIsAway`, `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger` | They use a restore's bundles. | As strict. A new test covers those of `init`. |
+| `TestARestoresBundleIsDatedButNotThatOfAMapFoundedAgain` | A renamed method. | As strict. |
+| `TestARevocationLastsOnlyOnceThreeSitesHaveSavedIt` | A coordinator's replicas in place of a shard's. | As strict. |
+| `TestABuildNoticesALostSuccession` | The expected failure has a new name. | Unchanged. |
+| `TestABundleThatIsUnpackedAgainSpendsNoCoinTwice` | A stand-in consents for the fifth site at the first founding. | As strict: it records nothing, and is gone before either mint. |
+| `TestABackupFromBeforeTheFirstMirrorIsStale`, `TestAWalletWhoseDirectoryIsPutBackIsStale`, `TestMirrorThatWasReplacedIsRefused` | the cluster loses its marks first | Stricter: the same checks, with only the machine's guards. Each catches its planted bug (run). |
+| `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, and the power test (`liveAndDie`) | a life also lasts for its share of 25 answers | As strict on safety, and a hang now fails. Looser on speed: a wallet that is only slower passes. |
+| `TestABusyStoreSendsFewMarksAndLeavesNoneOwing` | became `TestCallsThatWaitTogetherShareAMark` and `TestABusyStoreLeavesNoMarkOwing` | As strict on owed marks. It no longer bounds the marks of sales made one after another; that gap was the bug. |
+| `TestAMarkThatIsOwedIsSentAfterACrash` | the marks fail, so that one is owed | As strict. |
+| `TestMarksKeepTheirBytes` | two new ids | As strict. |
+| `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | forbids names in the file | Stricter. Another test shows that the search finds them in a plain file. |
+| `salvageOf`, `overlap.goBack` | `SendNoMarks` | As strict: those stores sent none before. The random histories do not cover their new marks. |
+| the service's `rejecting` and `startAfresh`; kv's `Keys` literals | a truer fake; tidying | As strict. |
+| five tests that lost the tag `findings` | moved | The same bodies, now always run. |
+| planted `wallet-forked-mirror-accepted` | refitted | The same fault, and caught (run). |
+| `TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts` | the first key after `accept` must now be doubted | Stricter on safety. It no longer requires that key to pay, which could pay twice. |
+| `TestTwoPaymentsWithOneTagAreNotBothConfirmed` | At level 2, with tails. The second payment gets "try again" and then "expired". | As strict at level 2, and adds successors and files. Level 1 keeps the bug. |
+| `TestAPauseSoonAfterSlowLinksHidesNoTime` | Demands the exact likely time, where it demanded no time. | As strict, with `TestNoPaymentIsAdmittedAfterItsExpiryByOldHeartbeats`. |
+| `TestNoTimeLockOpensEarlyAfterARestore` | Tests the validator's refusal. The old body is `TestNoDeadlinePassesEarlyAfterARestore`. | The old assertion is kept. The new test is narrower than its name: it has no validator that is unaware of the lead. |
+| `TestTheFirstIssuerRedeemsNothingAtAnyHome` | The second group first expects the heir, and hears from the first. | Weaker: a group that has not heard is no longer tested, and that case is still open. |
+| `TestAStolenLeaderCountsNoMintOfAFormerIssuer` | Moved into a helper, and also tries a retry. | Stricter. |
+| `TestAForgedMoveNumberStopsNoLaterMove` | At level 2, in the same minute. Adds the destination and the largest number. | Stricter at level 2. |
+| `TestAValidatorWhoseKeysAndMapAreBothOldTalliesNothing` | Moved. | The same. |
+| `TestEachRoleMaySendOnlyItsOwnMessages` | Coordinator groups may exchange two more kinds. | As exact, for the new rule. |
+| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | Its figures follow the new costs. | As strict. |
+| `TestAStampsVerdictDoesNotDependOnItsNeighbours` | Its seals are now called short. | As strict, but it never mixes short and full seals. |
+| Tests of attacks, rations, hashing and verifying | They compare the tail too. | Stricter. |
+| `TestLeaderStopsIfAQuestionChangesWhileItWaitsForTheDisk` | Follows a renamed field. | The same. |
+| `TestFloodOfQuestionsWaitsInFrontOfTheLogs` | Its 40 look-ups have distinct numbers, as a validator's do. | As strict: the same load, bound and count. |
+| `TestOnlyALongJobGetsMoreThreads` | Each case has its own loop. | As strict: a loop drops to one thread before its first job, so the long job must still raise that. |
+| `TestABacklogForTheProcessorCostsNoLeader` | It is no longer an expected failure. | As strict, with the same seed. |
+| `TestALargePaymentSettlesThoughItsLeaderLosesOnlyFramesLargerThanATrial` | It runs at level 2, and also with two faulty sites. | Wider at level 2. It no longer shows the fault that stays below that level. |
+
+Three cases that the readers found narrower are back as expected failures: `TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing`, `TestNoNewCoinIsMadeUnderAReplacedCoinKeyInItsFirstHour`
+and `TestACommandsFirstDialFindsAMovedHostThoughItsOldAddressRefuses`. `TestARevokedNodeStopsByItself` lost a limit of one second after it failed on a crowded host, and has it back.
+
+The benchmark and the fault tests set the client's `OneSite` and `Stateless`, so their load is what it was. None of them meets the new defaults.

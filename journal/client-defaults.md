@@ -24,7 +24,7 @@ These are real processes on three cores, with the reference network, 22 payments
 | the default, with its journal | 0.30 s | 0.97 to 1.10 s |
 | plain calls to two sites at once, as the protocol's page says | 0.16 s | 0.83 to 0.88 s |
 
-The default has not been timed at the peak. The commands, the benchmark and the fault tests set both options, since the wallet asks a second site itself and the tests check every site's answer. So their figures mean what they did.
+[At the peak](runs/after-1bac1a95.md), asking two sites takes two thirds more processor time, which one machine does not have. That breaks the promise W9, so the first option is worth building on top of the last. The commands, the benchmark and the fault tests set both options, since the wallet asks a second site itself and the tests check every site's answer. So their figures mean what they did.
 
 ## A journal
 

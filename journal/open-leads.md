@@ -9,7 +9,9 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - With round trips of 2 s, two auditors and a lost site, one audit gave no answer in 60 s.
 - Three runs of `add-shard` with 256 ranges did not end in two minutes, on starved cores. Nobody traced them.
 - After a start on a barred directory, the right disk is unproven. With two sites away, mounting it may not end the wait.
-- An anchor that gives EIO has not been tried, and nor have clones, `move-site`, or a clock that steps under a running node.
+- With a clone of the leader and a partition, payments once stopped for the 13 s of the cut. Nobody traced it.
+- A fetch never slows below a floor for each replica, so a wiped site with many groups may fill an ordinary link.
+- An anchor that gives EIO has not been tried, and nor has a clock that steps under a running node.
 
 ## Archives
 
@@ -25,15 +27,24 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A reader takes the map for current on the word of one follower that has a leader.
 - Hosts of 1bac1a95 refuse the bundles of `restore fetch`.
 - `verify` does not name damaged objects of a build.
-- Nobody has killed `coin-key`, `authority begin`, `anchors` or `archive` half way, or upgraded under a real systemd.
+- `upgrade finalise` once passed while a backup of the old release was stopped, and that backup then exited with 78.
+- `restore build --from-build` starts two windows ahead, however old the first build is.
+- A retention that 1bac1a95 set to `forever` may leave the clock of pruning behind after the upgrade.
+- Nobody has killed `anchors` half way, or upgraded under a real systemd.
 
 ## Clients
 
 - `AWS_SESSION_TOKEN` is read only once.
+- A cancelled redeem may be submitted again if a restore loses its cancellation.
+- 1bac1a95 can open a newer store that has no passphrase, and then ignores lists that were given up, and leaves no marks.
+- After a succession, `issuer orders` once listed the former issuer's redeem as open.
+- A client does not check its saved list of validators again, so one that an authority's thief gave may outlast a restart.
 
 ## Fixes that nobody has attacked in their last form
 
-The last mends of the wallet's marks (1000), and of 1046, 1088 and 1120. The fixes for 1081, 1082, 1085, 1086, 906, 1161, 1163 and 1166 were only read. No true succession was tried against 1045, and no restore or retention against the marks.
+Of the fixes from 1300 on, those to leadership (1340 to 1349) were only read, and those to restores and the status (1460 to 1475) only in part. Nor were the mends that the attacks on 1300, 1381, 1382 and 900 led to.
+
+The last mends of the wallet's marks (1000), and of 1046, 1088 and 1120. The fixes for 1081, 1082, 1086, 1161 and 1166 were only read. No true succession was tried against 1045, and no restore or retention against the marks.
 
 The last change for bug 871, a stale wallet's claims (902), and bugs 811 and 850. The fix for 873 was only read, and those for 863, 866, 868 and 870 ran only against stand-ins.
 

@@ -5,9 +5,61 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `b908cb09`
+
+**This is the latest check.** It came before the fixes from number 1300 on, and has the ids of the check of `1bac1a95`. Three outside tests made 27 finds.
+That of the clients made 14, among them lists and sales that were paid twice (bugs 1426 to 1434, and 1388). That of the operator's tools made nine, which broke RT1, RT2, S8, A1, A2, A4, SE5, C3 and C7 (bugs 1302, 887, 1469 to 1471, and 1475).
+The rest of this section is that of the core.
+
+Over 20 recorded runs of 25 to 50 real processes, with about 60,000 confirmed payments, mostly at 5 to 20 a second and once at 400.
+The checker caught planted faults. **No run lost a confirmed payment, spent a coin twice or changed a final answer.**
+The data was in memory, so no fault lost unsynced writes. No clock was wrong. The load average was up to 220, so short waits were not judged.
+
+The *storm* is random kills, wipes, reverts, overlays, damaged files, failed writes, lack of descriptors, reboots, pauses and thin, slow or lossy links at two sites, with logs of 1 MiB.
+The *long run* had a whole shard away for 19 minutes, until one coordinator held 67 million outcomes (nearly all rejections) and sealed around the payments in doubt, as bug 1085's fix does.
+Its three replicas were all killed before and after the sealing, two returned from far behind, and two were wiped. One in 10,000 of that flood was recorded, and all other payments.
+
+| promise | verdict | evidence |
+|---|---|---|
+| B1, B2, B3, B5, B7, S2, S3, S5, S7, PR1 | kept | Each coin's spenders were counted, all answers compared, and look-ups checked for linearizability. The audit is not the evidence. |
+| B4, S6 | kept | Every audit that finished fits a prefix of the recorded orders, and each run's last fits its coins. |
+| B6, S10 | kept | The long run: payments that avoid the shard took up to 1.2 s, also during the sealing, but 12.7 s as all replicas loaded 27 million outcomes. |
+| B8 | kept, at a small size | Leaders were killed under load. Never 50,000 confirmable payments in doubt. |
+| **B9, W2, W3** | **broken** | Bugs 1301 and 1347. Otherwise kept: after the long run all doubt had ended at the first look, 13 s on. |
+| S1, F1 | kept | The storm, once beside kills, pauses and cuts at the other three sites. No power cut. |
+| S4, PR7 | kept in part | Forged copies, clauses out of bounds, both formats and P-256. |
+| S8 | kept | Nothing expired early, or was confirmed though first sent 3 s late. |
+| S9 | kept | A retention of 40 s with the storm and a new coordinator: 3,042 "too old", none early. |
+| S12 | kept | Rivals and rings. No coin stayed locked. |
+| W4 | kept | Three replicas restarted with two away: 2.2 s. All coordinators rebooted with anchors in `data`. |
+| W5 | kept | Silent leaders only. |
+| W6 | not judged | Once a majority took over 40 s at 200 KB a second, but the checkpoint's size was not recorded. See bug 1500. |
+| **W7** | **broken** | Bug 1501. With a majority everywhere, audits finished. |
+| W8 | kept in part | Payments waited only for their own shards. No fairness between providers. |
+| **F2** | **broken, in time only** | Bug 1500. No payment was lost in any storm, and all replicas were mended once their links were free. |
+| F3, F4 | kept | Three directories put back with `cp -a` stopped their shard, and `vouch --site` did not prove one. Not rsync or tar. |
+| F5 | money kept; progress in doubt | Two partitions with a clone of the leader. In one, payments stopped for the 13 s of the cut. It was seen once, and not traced. |
+| F7 | kept in part | A bit of a coin was flipped at two shard replicas. Both noticed and were mended, with no wrong answer. No outcome or vote. |
+| F9 | kept in part | 20% loss, and round trips of 3.8 s, at two sites. With two sites dead and a third 1 s away, payments took up to 15.6 s. |
+| F10 | kept in part | Failed writes (a limit on file size) and no free descriptors. No failed fsync, full disk or stalled reader. |
+| F11 | kept | Flipped, cut and removed files, also at four sites at once, and flipped logs and manifests. No unknown format. |
+| F12 | kept in part | A removed manifest was back in 3 s. A removed log stopped its node, which then waited and rebuilt itself. No mount. |
+| F13 | kept in part | With all archives away, old outcomes got no final answer, payments went on, and the status said so. With a volume spoilt at four sites, answers were right and back in 6 s. The status was healthy while two copies were still bad, a known issue. No hung or new archive. |
+| F14 | kept in part | Checkers were lost only with their sites. |
+| C1, C7 | kept | Shards added and drained, and coordinators added, under the storm, absent groups and spread leaders. No call-off was carried out. |
+| **C2, C5** | **broken** | Bugs 1301 and 1347, which need a dead old host and a map without a majority. Kept if the old host is alive. No `refound-map`. |
+| C3 | kept | Removed nodes exited with 0. Two replicas that missed a drain logged the error and ran on. |
+| C4, C6, A3, A4 | kept in part | A shorter retention was a job that waited. A call-off and a move were refused beside unsound replicas. Scheduled audits ran. `--may-reboot` was right three times. |
+| A2, A5 | level right where seen | In bug 1301 the level is rightly critical, but "No majority in coordinator-0" is false. |
+| PR2, RT4 | kept in part | Each `Send` ended in an answer that fits the record. Only confirmed payments had attestations. |
+| B10, B11, S11, W1, W9, F6, F8, C8, C9, A1, A6, A7, A8, and all others | not tried | |
+
+Lines of the checker that are not finds: `error` in the long run (the flood's made-up coin has no reference); `proof` after a move (old keys, a known issue);
+`health` in run a1, whose plan asked too soon; the last sweep of a run that was left with three barred replicas, and of one whose map waited after reboots, as F3 says; and a drain that was half done after 90 s of unending kills.
+
 ## The check of `fce72bde`
 
-**This is the latest check.** It came before the fixes from number 1000 on, and has the ids of the next. Three outside tests, of the core, the clients and the operator's tools, made 13 finds.
+It came before the fixes from number 1000 on, and has the ids of the next. Three outside tests, of the core, the clients and the operator's tools, made 13 finds.
 
 The first recorded 5,288 confirmed payments, 151,348 look-ups and 100 audits in three runs with spread leaders, under pauses, reboots, moves and a retention. Its data was in memory.
 The second kept its own books of 1,670 keyed calls, 232 lists and 198 orders, through 25 power cuts, 19 full disks and 16 outages. The third made upgrades, rollbacks and restores, most of them once.

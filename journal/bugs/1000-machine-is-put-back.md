@@ -49,3 +49,5 @@ Giving the background mark 30 s did not mend it. The tester also measured the co
 A busy store sent a mark only every 30 s. Now [every change has one](../wallet-marks.md#a-mark-for-every-change) before it is reported (`TestABusyStoreThatIsCopiedAndLostBetweenTwoMarksDoesNotSellTwice`).
 The command `refunds` looks for marks before it calls one owed (`TestAShopsCommandsSayWhatIsTrueAfterMishaps`). With no cluster, an old copy has the same bytes as a store that was only closed, so no listing can tell them apart.
 Calling all of them doubtful would be worse: that tells the merchant to pay the address, and the refund would later be listed as owed. `PayRefund` always looks.
+
+A second reader's report: "Ran. On a healthy cluster, one caller's short deadline stopped other calls from waiting for marks, and a machine that was put back sold twice; that was mended, and the script now holds. Three minutes of mixed calls under kills and pauses left the books agreeing."

@@ -23,3 +23,7 @@ Each new key would also need a question for every step of the lost time, for eve
 
 A caller that dates each repeat afresh usually repeats all the time. The wallet now remembers every key that it refuses while it is stale, or within 30 s of `accept`, and never pays it
 (`TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew`). That costs a row for each. What is left is a key whose first repeat comes later.
+
+## Attack
+
+A second reader's report: "Only read; found nothing."

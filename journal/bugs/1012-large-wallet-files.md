@@ -26,3 +26,7 @@ A write searches twice. The wallet takes bbolt's mapping through package `unsafe
 
 We had every opening read both files through. With 754 MiB in the page cache, opening went from 2.5 ms to 4.2 s. At 1.9 KB a payment in the mirror alone, a bank that has made
 a hundred million would wait a quarter of an hour after each crash. Rot is found only by reading, and it gives no wrong answer. A service reads within five minutes of its start, and then hourly.
+
+## Attack
+
+A second reader's report: "Ran, on a small file only. A store with 5,000 owners was converted to hidden keys and salvaged whole; of twelve rounds of random damage, eleven were mended with the same owners and one was refused as damaged."

@@ -28,3 +28,7 @@ So one can take three quarters of a full allowance at once, and all that each da
 ## Cost
 
 A provider with one payer can use a quarter less in one burst at each validator.
+
+## Attack
+
+A second reader's report: "Read, and not run. No flaw was seen."

@@ -32,3 +32,5 @@ The first answer after a silence takes one more question, and up to a second lon
 ## Attack
 
 On real processes, a tester's client stopped at a second founding. It raised no false alarm when two sites or all were killed, or after a restore that lost its payments.
+
+A second reader's report: "Read, and not run. No flaw was seen."

@@ -34,3 +34,5 @@ A new payment that has expired by that time rests until log time says so too. Th
 
 Giving no slack to heartbeats from before a pause would have left the seconds that slow links hide without any pause.
 The tests are `TestAPauseSoonAfterSlowLinksHidesNoTime` and `TestNoPaymentIsAdmittedAfterItsExpiryByOldHeartbeats`. A payment that comes just after its expiry, and used to get in, now expires.
+
+A second reader's report: "Only read the second fix, and found nothing."

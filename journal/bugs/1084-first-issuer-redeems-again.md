@@ -28,3 +28,5 @@ One that has yet to hear still takes it (`TestTheFirstIssuerRedeemsNothingAtAHom
 
 The first fix had the command refuse the first issuer once it had been replaced. A tester showed two faults in that on real programs. A succession that was in doubt settled after the change had been called off, and the first issuer then redeemed.
 And the first holders could never return, nor call off a later change if they had. The present fix is the answer to both.
+
+A second reader's report: "Only read it. A group that has yet to hear of the succession still takes the redeem, and no test shows that any longer."

@@ -22,4 +22,4 @@ The other parts of K129, false reports that remove a shard and forged elections,
 
 ## Attack
 
-None yet.
+A second reader's report: "Only read it, for deposed leaders and new shards, and found nothing."

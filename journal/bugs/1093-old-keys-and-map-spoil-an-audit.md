@@ -19,4 +19,4 @@ A stolen reader can turn an audit that has met unreadable hashes into "try again
 
 ## Attack
 
-None yet.
+A second reader's report: "Read it, and ran an audit with two releases and a second coin key, which balanced. A validator with old keys was not run."

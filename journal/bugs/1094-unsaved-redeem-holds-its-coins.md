@@ -18,3 +18,7 @@ The test above, and `TestAServedWalletHoldsARedeemsCoinsOnlyWhileItMayHaveAFile`
 ## Cost
 
 One field in the commands' call `Maintain`. The coins stay held if the wallet's own disk is full too, or if the command is killed before it writes.
+
+## Attack
+
+A second reader's report: "Only read; found nothing."

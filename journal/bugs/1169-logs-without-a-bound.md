@@ -39,3 +39,5 @@ Three copies still settle nothing, and the first test still shows that. Their lo
 Before the fix, a second reader found it sound that three copies of one state must wait. Nothing proves that either log must grow. For K28, [bug 1303](1303-limits-that-no-rule-removes.md) names the promise that waiting would break.
 
 ## Attack
+
+A second reader's report: "Ran seven further sequences in the simulator with the logs at their bounds, among them wiping the absent two, restarts and losing the idle leader, and the group always went on. Real processes with two sites away and a flipped coin kept every promise that was checked, but reached neither bound."

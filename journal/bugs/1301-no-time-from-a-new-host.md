@@ -16,4 +16,4 @@ A site's clock comes from either of its hosts, once. The test is `TestASitesCloc
 
 ## Attack
 
-None yet.
+A second reader's report: "Ran the first tester's script, which holds."

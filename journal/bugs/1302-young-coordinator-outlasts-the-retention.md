@@ -16,4 +16,4 @@ The clock starts no earlier than the ledger's oldest payment, which replaces tha
 
 ## Attack
 
-None yet.
+A second reader's report: "Ran the first tester's script, which holds."

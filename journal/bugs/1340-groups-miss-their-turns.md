@@ -29,4 +29,4 @@ On slow disks a faulty site is named for longer too.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader read the change, and found nothing.

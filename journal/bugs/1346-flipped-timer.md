@@ -20,4 +20,4 @@ Counters, and times that are not in such a timer. Each would need a second copy;
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader read the change to timers, and found nothing.

@@ -29,4 +29,4 @@ None that we know of. No message changes.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader read the change, and found nothing.

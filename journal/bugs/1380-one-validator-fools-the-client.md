@@ -26,4 +26,4 @@ About 0.2 s for each payment. Validators and checkers verify it twice, and it co
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. No flaw was seen. The benchmark and the fault tests set `OneSite`, so none of them meets the new default."

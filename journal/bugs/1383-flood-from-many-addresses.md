@@ -27,4 +27,4 @@ A validator remembers up to 16 addresses for each caller, until it restarts.
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. No flaw was seen."

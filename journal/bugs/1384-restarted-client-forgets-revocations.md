@@ -31,4 +31,4 @@ A client that knows of a revocation no longer counts that validator's site among
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. A saved roll is not checked again, so one that the authority's thief gave under three sites' names may outlast the restart that the manual prescribes. That is only a suspicion."

@@ -26,4 +26,4 @@ At 1 GiB a provider may have 128 connections and 1,024 calls.
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. No flaw was seen."

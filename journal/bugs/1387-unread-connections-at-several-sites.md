@@ -27,4 +27,4 @@ A few more probes while a connection is late.
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. No flaw was seen."

@@ -19,4 +19,4 @@ On slow links `Dial` can wait longer for clocks that do not agree. If every vali
 
 ## Attack
 
-None yet.
+A second reader's report: "Read, and not run. No flaw was seen."

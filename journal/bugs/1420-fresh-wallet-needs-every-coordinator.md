@@ -24,4 +24,4 @@ Twice the payments for each mark. Marks have other bytes than before, but no rel
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Ran. With either of two coordinators killed, a sale took 2 to 3 s, and a copy from before it doubted the receipt."

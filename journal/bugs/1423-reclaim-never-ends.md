@@ -24,4 +24,4 @@ Up to eight more rounds of questions, and a row while the search is unfinished.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Only read. A resumed search forgets that some outcomes were pruned; no wrong answer was shown."

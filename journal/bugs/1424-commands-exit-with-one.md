@@ -24,4 +24,4 @@ Both exit with 5, and a list that is partly paid with 4.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Ran `receive` and `pay-list` with output that cannot be written. The exit codes were true."

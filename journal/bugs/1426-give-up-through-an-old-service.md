@@ -24,4 +24,4 @@ None. That service still ignores `knownAs`, as it always did, and that program p
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Reran the finder's script, which holds."

@@ -24,4 +24,4 @@ In a store that has lost history, a mistyped owner gives `data_loss` unless the 
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Reran the finder's scripts, which hold."

@@ -25,3 +25,5 @@ A store of an earlier release that has idled for a month needs about 100 s for i
 ## Attack
 
 A second tester's new and empty store of 1bac1a95 took 88 s over its first receipt. One with no line now looks from a day before that release last checked it. That was tried only by hand.
+
+A second reader's report: "Reran the finder's script, which holds. An empty wallet of the last release took 88 s over its first sale, and now takes 2 s if that release had used it. One that was only created now goes by its file's time: by reading, a copy that resets that time can miss marks over a day old." That use of the file's time was therefore undone.

@@ -24,4 +24,4 @@ A short-lived row for each sale.
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Reran the finder's script, which holds."

@@ -24,4 +24,4 @@ A repeat under the key returns the rejection. The book asks again about a void o
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Reran the finder's script, which holds."

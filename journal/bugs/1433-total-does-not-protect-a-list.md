@@ -24,4 +24,4 @@ Such a reference needs quotes. A split total still passes if the next column has
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Reran the finder's script, which holds."

@@ -31,4 +31,4 @@ A false word that nothing which answers can refute: see [the proof](../founding-
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Read in part, and not run. No flaw was seen."

@@ -29,4 +29,4 @@ In each case the hosts have the bytes, the messages and a possible time of a fir
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Read in part, and not run. No flaw was seen."

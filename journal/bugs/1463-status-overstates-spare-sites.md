@@ -30,4 +30,4 @@ Two virtual machines on one server, or two devices under one snapshot, show a pr
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Read in part, and not run. No flaw was seen."

@@ -29,4 +29,4 @@ That flag, a disk that has gone back, and a revocation that an earlier release c
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Read in part, and not run. No flaw was seen."

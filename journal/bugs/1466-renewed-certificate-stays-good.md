@@ -20,3 +20,7 @@ A second reader then saw that it broke F2. A site whose disk goes back to before
 No other design avoids that. The reverted site and a thief with a copy of that old disk have the same bytes, so the nodes must admit both or neither. A stolen node must therefore be revoked, as the manual says.
 
 The order of renewals is kept, since [`unpack` goes by it](1048-kept-bundle-puts-files-back.md). One that was made from a stale copy of the map may rank too low, and must then be made again.
+
+## Attack
+
+A second reader's report: "Read, and not run. A site whose disks go back to before a renewal is refused until an operator acts, and a renewal made from a stale map ranks below the one before."

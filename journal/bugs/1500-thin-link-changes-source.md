@@ -35,3 +35,5 @@ On a slow network, a source that has died is left up to 10 s later.
 The outside test still fails: the replica has its checkpoint, but does not vote by 120 s. Only about 40 KB a second of that link were left for the files. We did not trace the pull of the log that follows.
 
 ## Attack
+
+A second reader's report: "Ran the outside test's control at 500 KB a second: the replica was back in 18 s, from its third source. The rest was only read, and nothing was found."

@@ -20,3 +20,5 @@ The outside test now gets its answer after 12 s. `TestStartingOverIsNoProgressWh
 A caller who joins a stuck audit at the same validator shares its "try again", and so may get that in under ten seconds.
 
 ## Attack
+
+A second reader's report: "Ran the outside test, which got 'try again' after 12 s. Reading found no healthy audit that the fix would end early."

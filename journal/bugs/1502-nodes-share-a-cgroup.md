@@ -21,3 +21,5 @@ A few small reads twice a second. Neighbours that use up the memory at three sit
 Replicas in one cgroup share one reserve for their heaps. A neighbour that grows after the shard is full, or was stopped while the shard grew, can still exhaust the cgroup.
 
 ## Attack
+
+A second reader's report: "Ran real processes over stand-ins for the cgroup's files. New coins were refused while neighbours filled the cgroup, and taken again once they shrank, even though two replicas had died while it was full."

@@ -19,3 +19,5 @@ A replica with over 3 TB reads them once a week, at up to 80 MiB a second.
 A pass still takes longer if the device cannot deliver that, or beyond 50 TB for one replica at best. An idle group steps less often, and reaches less. Nothing was run at such sizes.
 
 ## Attack
+
+A second reader's report: "Only read, and nothing was found."

@@ -23,3 +23,7 @@ That seed now has 7 copies in 385, its reads take 21.5 s, and no leader changes.
 ## Cost
 
 An entry in a map for each waiting look-up. Copies still cost their bytes on the link.
+
+## Attack
+
+A second reader's report: "Ran 10,000 look-ups of locked and free coins while shards and coordinators were paused, and a leader and a validator were killed. None was wrong, and they were no slower than before the fix. Thin and lossy links were only read."

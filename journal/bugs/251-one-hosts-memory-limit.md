@@ -30,4 +30,4 @@ From level 2, each replica also sends its peers its limit twice a second, in the
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader's report: "Ran a rolling upgrade from the last release, and finalised it: payments went on, and no shard logged a warning. Blocked admin ports were not tried."

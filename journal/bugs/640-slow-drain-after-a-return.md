@@ -57,3 +57,7 @@ Keeping the usual load from fading, and batches twice as large, each gained noth
 
 On links that are four fifths full, the backlog of a return lasts about half a second longer. After a real failover on busy processors, entries are still passed on, and that backlog still goes slowly.
 None of this has run on real processes, where passing an entry on may cost a follower less.
+
+## Attack
+
+In the simulator, all of eight seeds of `one-port` passed with the change, and five without it.

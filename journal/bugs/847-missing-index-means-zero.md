@@ -26,3 +26,7 @@ The shards hold only hashes of unspent coins, so every look-up that the validato
 ## Cost
 
 After a new coin key, an absent coin with no version costs a question and a round for each version. A coin that was never made, but for a twin of a later version, gets "try again" until the caller writes `"keyVersion": 0`. JSON questions about coins are read twice.
+
+## Attack
+
+A second reader's report: "Read, and not run. No flaw was seen."

@@ -53,3 +53,5 @@ An outside test of clients showed five of these ways on real processes, and its 
 
 To keep the files small, that mend confirmed a payment by a line with only its ref. A third tester lost payments so: a copy with a bad signature has the same ref, and a disk can be replaced between the two lines.
 Each confirmation has its bytes again, and all copies are claimed of a payment that only a question confirmed. The test is `TestTheBytesThatWereConfirmedAreClaimed`. Nobody has attacked that last form.
+
+A second reader's report: "Read, and not run. A program whose home disk fills up now gets no confirmations, though it never asked for a journal." That is mended.

@@ -26,3 +26,5 @@ Nothing is deleted while a leader cannot reach the map, or for two seconds after
 The first script holds. A tester then paused three replicas while the period was lengthened, and the leader deleted what had come of age meanwhile. Any pause of over 2 s now counts as no time,
 as `TestALeaderPrunesNothingForTheTimeThatItWasPaused` and `TestAShortPauseDoesNotCountTowardsTheRetention` show. A first version went by the gaps between entries, and so missed pauses of under 20 s.
 Like any leader, it goes on by the old period for the second or two until it hears of the new one. So outcomes are now kept 4 s longer than the period, and what it deletes meanwhile was due before the change (`TestALongerRetentionHoldsThoughTheLeaderHearsOfItLate`).
+
+A second reader's report: "Ran it once, cutting the leader off from all admin ports just before the retention was lengthened. Nothing that came of age after the change was deleted."

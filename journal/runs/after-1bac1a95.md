@@ -1,6 +1,6 @@
 # The peak, before and after the fixes to 1bac1a95
 
-2027-01-09, at 1bac1a95, cb985096 and 6580c274. Current.
+2027-01-09, at 1bac1a95, cb985096, 6580c274 and deb7af83. Current.
 
     kestrel-lab bench --local --workload payday --rate 170000 --duration 12s --site-mbit 1224 --fault two-sites --brief
 
@@ -12,5 +12,18 @@ Each pair of commits ran in turn, three times each, on a quiet 32-core machine w
 | cb985096 | 246, 250, 259 | 877, 870, 934 | 1,055, 1,074, 1,165 | 66.3, 63.3, 68.1 |
 | 1bac1a95 again | 272, 256, 261 | 922, 909, 928 | 1,389, 1,135, 1,150 | 74.2, 65.6, 66.3 |
 | 6580c274, at level 2 | 262, 261, 256 | 928, 883, 870 | 1,148, 1,081, 1,143 | 69.4, 66.5, 66.7 |
+| 1bac1a95 once more | 328, 262, 253 | 1,286, 896, 883 | 1,524, 1,184, 1,195 | 76.7, 67.2, 64.8 |
+| deb7af83, with wider tags | 270, 267, 267 | 941, 896, 877 | 1,241, 1,138, 1,138 | 71.7, 67.8, 67.8 |
 
-The differences are within the runs' own spread. The load has no journal and no wallet, so what their fixes cost is not measured.
+The differences are within the runs' own spread. With wider tags the busiest site sent 399 to 418 bytes a payment, against 346 to 391. The load has no journal and no wallet, so what their fixes cost is not measured.
+
+## With a client that asks two sites
+
+This is 301154c3 with `OneSite` off in `Cluster.ClientConfig`, as it is in the Go client by default. The journal stayed off. No answer was wrong.
+
+| case | commit | settled a second | median wait, ms | longest wait, ms | processor time, µs | cores that the host took |
+|---|---|---|---|---|---|---|
+| 170,000 a second, no fault | 1bac1a95 | all | 570, 229, 218 | 1,479, 532, 578 | 79.6, 69.7, 59.7 | 7.0, 3.2, 0.0 |
+| | two sites | **141,083, 145,058, 166,504** | 1,715, 2,048, 1,242 | **5,657, 6,038, 2,628** | 117, 117, 110 | 4.7, 5.0, 4.0 |
+| 100,000 a second, `two-sites` | 1bac1a95 | all | 246, 368, 238 | 1,206, 1,867, 999 | 73.7, 85.3, 70.8 | 1.1, 8.8, 0.6 |
+| | two sites | all | 662, 518, 534 | 1,777, 1,530, 1,595 | 123, 111, 115 | 4.1, 0.1, 1.1 |
