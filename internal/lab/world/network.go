@@ -69,10 +69,7 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Dur
 	}
 	to := w.byName[name]
 	if w.Directory != nil {
-		// A clone's names are looked up in its original's map. That may be newer than its own, and give its old host's name to itself.
-		if to = w.Directory.Find(from.passesFor(), name); to == from.original {
-			return
-		}
+		to = w.Directory.Find(from.passesFor(), name)
 	}
 	if to = w.route(from, to); to == nil {
 		return
