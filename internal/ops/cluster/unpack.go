@@ -146,7 +146,7 @@ func (u *Unpacking) addNode(name string) error {
 		return err
 	}
 	if own, err := pki.LoadCredential(filepath.Join(home, credentialName), filepath.Join(u.from, trustName)); err == nil && own.Supersedes(credential) && !cameFrom(home, source) {
-		return fmt.Errorf("%s has been renewed since %s was written: remove every copy of that bundle", name, u.from)
+		return fmt.Errorf("%s has been renewed since %s was written: remove every copy of that bundle. If it is new, renew again while the map has a majority", name, u.from)
 	}
 	for _, file := range []string{filepath.Join("nodes", name, credentialName), trustName, FileName, checkersName} {
 		if !isNew && cameFrom(home, source) && u.replaces(file) {
@@ -274,9 +274,9 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 	for _, node := range c.NodesHere() {
 		for _, generation := range c.Wanted(node) {
 			c.RunAs(node, generation)
-			m, unread := c.ReadMap(node)
+			m := c.LastKnown(node)
 			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Renewed && n.Dir == NodeDir(node, generation) })
-			if !u.NewTrust || bundled || c.Retired(node) || unread == nil && !m.Knows(node, generation) {
+			if !u.NewTrust || bundled || c.Retired(node) || m != nil && !m.Knows(node, generation) {
 				continue
 			}
 			if _, err := trust.ReadHolder(c.nodeCredentialPath(node)); err != nil {
