@@ -87,6 +87,7 @@ func (g *groupLog) isCommitted(e *logEntry) bool {
 // A replicaLog is what has been seen of one replica.
 type replicaLog struct {
 	group    *groupLog
+	voters   []uint64    // by the last change of members that the replica applied
 	bit      uint32      // of its disk, among the holders of an entry
 	synced   []*logEntry // by index; nil where unknown, or in a checkpoint
 	compared int         // how many of those have been compared with the committed ones

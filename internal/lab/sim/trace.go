@@ -18,6 +18,9 @@ const (
 	handOverMessage = "handing over"
 )
 
+// A replica logs membersMessage as it applies a change of members. It is among the rare paths too.
+const membersMessage = "members changed"
+
 // A listener is a node's log. Each message is a path that the node has reached.
 type listener struct {
 	cluster *cluster
@@ -46,6 +49,9 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
 		ended[l.node.log.term] = true
 	}
+	if record.Message == membersMessage {
+		l.node.log.noteVoters(record)
+	}
 	if c.watcher != nil {
 		c.watcher(l.node, 0)
 	}
@@ -57,6 +63,18 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 		c.tracef("%s: %s %v", l.node, record.Message, attrs)
 	}
 	return nil
+}
+
+// noteVoters takes in a change of members. During a swap the outgoing voter still counts.
+func (l *replicaLog) noteVoters(record slog.Record) {
+	values := map[string]slog.Value{}
+	for attr := range record.Attrs {
+		values[attr.Key] = attr.Value
+	}
+	if !values["swapping"].Bool() {
+		l.voters = nil
+	}
+	l.voters = slices.Concat(l.voters, values["voters"].Any().([]uint64))
 }
 
 // foundBadCopy reports whether an error is a shard's alarm about ranges that may have come from bad memory.

@@ -38,12 +38,44 @@ func rebootAndVouch(v *node) func() {
 // vouchWhereDue is the operator after the healing. The word is due only while a voter may be away, with its site or for having lost
 // its disk, since all five must do without it. So must a replica with durable anchors, unless a double may have cost it its proof.
 func (c *cluster) vouchWhereDue() bool {
-	for _, n := range slices.Concat(c.groups...) {
-		if voterAway := len(c.targets) > 0 || n.log.group.lostVoter; voterAway && (!n.Disk.DurableAnchors || n.hadDouble) {
-			n.vouch()
+	for _, group := range c.groups {
+		cloneAway := waitsForAClone(group)
+		for _, n := range group {
+			if voterAway := len(c.targets) > 0 || n.log.group.lostVoter || cloneAway; voterAway && (!n.Disk.DurableAnchors || n.hadDouble) {
+				n.vouch()
+			}
 		}
 	}
 	return true
+}
+
+// waitsForAClone reports whether a group has lost a voter with a clone, and is left with fewer than three proven sites.
+func waitsForAClone(group []*node) bool {
+	var lacking protocol.SiteSet
+	for _, n := range group {
+		if n.lostVoteWithClone(group) {
+			lacking |= protocol.SetOf(n.Node.Site)
+		}
+	}
+	if lacking == 0 {
+		return false
+	}
+	for _, n := range group {
+		if r := n.inspect().Replica; r != nil && r.Unproven && !r.Rebooted && !r.Empty {
+			lacking |= protocol.SetOf(n.Node.Site)
+		}
+	}
+	return lacking.Len() > maxFaulty
+}
+
+// lostVoteWithClone reports whether the node's clone was given the vote under an identity of its own, and still has it though it is off for good.
+func (n *node) lostVoteWithClone(group []*node) bool {
+	d := n.double
+	if d == nil || d.clone == nil || !d.ended {
+		return false
+	}
+	identity := d.clone.log.identity
+	return identity != n.log.identity && slices.ContainsFunc(group, func(peer *node) bool { return slices.Contains(peer.log.voters, identity) })
 }
 
 // cloneAfterWord has a true word dated by an entry that never commits. The replica is then cloned, and the clone asks the leader
