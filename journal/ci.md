@@ -261,3 +261,20 @@ The summary now gives each failure's last words and the time stolen from it, so 
 | fce72bde, with the old schedule and a cold cache | 7 minutes, at 450 runnable threads | Two tests that build and run releases. We infer starvation. |
 | 75992db5 | 13 minutes | Three. A data race in the new check of a connection's expiry is mended, and all three were of programs with the detector. |
 | de6369a8, shortest jobs first | 11 minutes, with over 750 of 799 jobs done | One: a test founded its cluster at level 2, and then ran 1bac1a95 in it. |
+
+## The runs from b908cb09 on
+
+2027-01-09. Each ran only some steps, and all but the first ran beside other work.
+
+| commit | steps | failures |
+|---|---|---|
+| b908cb09 | those that judge waits | None. |
+| b908cb09 | simulations and planted bugs | Two. A seed found [bug 1540](bugs/1540-copies-of-look-ups-swamp-a-shard.md). The wallet's marks hid three planted bugs. |
+| deb7af83 | most of the others | Nine of 546 jobs. Six followed from the changes, and are mended. We put three down to starvation, at a load of 200 to 480. |
+| 301154c3 | those that judge waits | Two. A round of `restarts` took 11 s, and `jumbo-black-hole` had two payments over 2 s. Other tests shared their cores. |
+| just after that | planted bugs, and quick tests | Other mends hid `inherited-end-is-pushed`. Its test now also bounds the bytes sent. |
+
+To tell load from a regression, the two scenes then ran beside b908cb09, at a high priority. The worst rounds of `restarts` took 3.05 and 3.15 s, against 3.14 and 3.04.
+The longest waits of `jumbo-black-hole` were 0.13 to 0.19 s in three runs, against 0.12 s in two.
+
+The simulator had been running at level 1 only. It now also runs 160 seeds at the newest level. Of 1,700 fresh ones at level 2, [one failed](bugs/1304-two-clones-and-a-reboot-hold-up-the-map.md), by a fault of the simulator.

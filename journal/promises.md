@@ -54,8 +54,8 @@ Its three replicas were all killed before and after the sealing, two returned fr
 | PR2, RT4 | kept in part | Each `Send` ended in an answer that fits the record. Only confirmed payments had attestations. |
 | B10, B11, S11, W1, W9, F6, F8, C8, C9, A1, A6, A7, A8, and all others | not tried | |
 
-Lines of the checker that are not finds: `error` in the long run (the flood's made-up coin has no reference); `proof` after a move (old keys, a known issue);
-`health` in run a1, whose plan asked too soon; the last sweep of a run that was left with three barred replicas, and of one whose map waited after reboots, as F3 says; and a drain that was half done after 90 s of unending kills.
+The checker also complained of some things that its author judged to be no new bugs: the flood's made-up coin, proofs after a move (a known issue),
+a status that one plan asked for too soon, the last reads of two runs whose groups had to wait as F3 says, and a drain that was half done as its run ended.
 
 ## The check of `fce72bde`
 

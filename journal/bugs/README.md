@@ -458,7 +458,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1301](1301-no-time-from-a-new-host.md) | A coordinator admits nothing while one of its three voters is a new host | mended |
 | [1302](1302-young-coordinator-outlasts-the-retention.md) | A coordinator that is younger than the retention keeps outcomes too long | mended |
 | [1303](1303-limits-that-no-rule-removes.md) | Wrong memory, a lone wrong state, and a time that stays ahead | open |
-| [1304](1304-two-clones-and-a-reboot-hold-up-the-map.md) | A simulated move never ends after two clones and a reboot | open |
+| [1304](1304-two-clones-and-a-reboot-hold-up-the-map.md) | A simulated move never ends after two clones and a reboot | fixed |
 | [1340](1340-groups-miss-their-turns.md) | A wrong clock or slow disks keep groups from moving together | mended |
 | [1341](1341-starved-replicas-measure-nothing.md) | Starved replicas never lengthen their timeouts, and keep losing their leaders | partly mended |
 | [1342](1342-slow-disks-spoil-elections.md) | On equally slow disks, most elections need several rounds | partly mended |
@@ -468,7 +468,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1346](1346-flipped-timer.md) | A bit that flips in a timer while it is in use stops a leader's work | partly mended |
 | [1347](1347-new-host-is-no-source.md) | Three running voters elect no leader, because one is a new host | mended |
 | [1348](1348-candidate-is-offered-entries.md) | A candidate is sent the same entry again and again, and declines it each time | mended |
-| [1349](1349-simulated-clone-writes-to-itself.md) | The simulator delivers a clone's frames to the clone itself | mended |
+| [1349](1349-simulated-clone-hears-its-own-name.md) | The simulator gives a clone frames under the clone's own name | mended |
 | [1380](1380-one-validator-fools-the-client.md) | One stolen validator fools the Go client by default | mended, but for audits |
 | [1381](1381-validator-acts-on-a-ledger-that-went-back.md) | A validator acts on a ledger that lacks a payment which it saw confirmed | mended, for a validator that keeps running |
 | [1382](1382-coins-under-a-replaced-key.md) | New coins are made under a replaced coin key | mended, but for orders and payments with consents |

@@ -36,5 +36,9 @@ func TestAllFiveFetchALongEndThatWasNeverCommitted(t *testing.T) {
 	if committed := d.replica(protocol.Map, 0).inspect().Replica.Committed; committed < entries {
 		t.Errorf("only %d entries are committed, so the long end was dropped", committed)
 	}
+	const needed = (protocol.Sites - 1) * entries * entryBytes
+	if sent := d.cluster.uplinks[old.Node.Site].Carried; sent > needed*3/2 {
+		t.Errorf("the leader's site sent %d bytes, where its followers needed %d", sent, needed)
+	}
 	t.Log("whole at", d.Now())
 }
