@@ -761,6 +761,7 @@ The three laxer changes were then undone or narrowed as the reader asked: rule 1
 | `TestALargePaymentSettlesThoughItsLeaderLosesOnlyFramesLargerThanATrial` | It runs at level 2, and also with two faulty sites. | Wider at level 2. It no longer shows the fault that stays below that level. |
 | the simulator's `life.receive` | A clone loses a frame that would come under its own name (1349). | As strict: no real clone could get one, and any other node that does still fails the run. |
 | the simulator's `vouchWhereDue` | The operator also vouches if a clone took a vote away, and fewer than three sites are proven (1304). | As strict: the group must wait there, and the word must still be true. |
+| the independent check's `loseOneShard` | It asks for a status itself, after 4 s, and the outage lasts until that has answered. | The old step was wrong, since it left that sample to chance. The new one is as strict, except that a slow status could pass. It was then made to fail if the status takes longer than the old outage, which nobody has read. |
 
 Three cases that the readers found narrower are back as expected failures: `TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing`, `TestNoNewCoinIsMadeUnderAReplacedCoinKeyInItsFirstHour`
 and `TestACommandsFirstDialFindsAMovedHostThoughItsOldAddressRefuses`. `TestARevokedNodeStopsByItself` lost a limit of one second after it failed on a crowded host, and has it back.

@@ -278,3 +278,6 @@ To tell load from a regression, the two scenes then ran beside b908cb09, at a hi
 The longest waits of `jumbo-black-hole` were 0.13 to 0.19 s in three runs, against 0.12 s in two.
 
 The simulator had been running at level 1 only. It now also runs 160 seeds at the newest level. Of 1,700 fresh ones at level 2, [one failed](bugs/1304-two-clones-and-a-reboot-hold-up-the-map.md), by a fault of the simulator.
+
+**The full run at df7faa8b** took 2,105 s on an idle machine, and one of 832 jobs failed. In the independent plan `spare,unseen`, no status began and ended within the six seconds for which replicas were dead,
+so rule 15 was not exercised. Two earlier runs had had three and two. That step now asks for one itself. We did not check whether the status has also become slower.
