@@ -10,9 +10,11 @@ package api
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/money"
@@ -83,6 +85,30 @@ func (x *Ref) Parse() (money.Ref, error) {
 	}
 	err := parseField("digest", x.GetDigest(), r.Digest.UnmarshalText)
 	return r, err
+}
+
+// RefBytes is the size of each of a [SubmitStreamRequest]'s refs.
+const RefBytes = 8 + len(money.Digest{})
+
+// AppendRef appends one of those.
+func AppendRef(refs []byte, r money.Ref) []byte {
+	return append(binary.BigEndian.AppendUint64(refs, uint64(r.Expiry)), r.Digest[:]...)
+}
+
+// ParseRefs is the inverse of [AppendRef].
+func ParseRefs(raw []byte) ([]money.Ref, error) {
+	if len(raw)%RefBytes != 0 {
+		return nil, fmt.Errorf(`the field "refs" has %d bytes: give %d for each payment`, len(raw), RefBytes)
+	}
+	refs := make([]money.Ref, 0, len(raw)/RefBytes)
+	for one := range slices.Chunk(raw, RefBytes) {
+		ref := money.Ref{Expiry: int64(binary.BigEndian.Uint64(one)), Digest: money.Digest(one[8:])}
+		if ref.Expiry <= 0 {
+			return nil, fmt.Errorf("the expiry of ref %d is not above 0: give Unix seconds, as in the payment", len(refs))
+		}
+		refs = append(refs, ref)
+	}
+	return refs, nil
 }
 
 // parseField reads a field that must not be empty.

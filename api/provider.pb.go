@@ -912,7 +912,11 @@ type SubmitStreamRequest struct {
 	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Ignored. A provider may send some on a spare connection, so that TCP has
 	// learnt the path's capacity before the connection is needed.
-	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Asks what becomes of payments that were sent to another site. Each takes 40 bytes: the expiry as eight, big-endian, and the digest.
+	// They are numbered and answered like payments, and a message has only one sort. An answer is as from Outcomes, but
+	// "undecided" comes only after half a second. Send none until a response has had takes_refs.
+	Refs          []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +972,13 @@ func (x *SubmitStreamRequest) GetPadding() []byte {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetRefs() []byte {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
 type SubmitStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -979,8 +990,10 @@ type SubmitStreamResponse struct {
 	// A hint, or 0: in how many microseconds the validator closes its next batch. A caller that gathers
 	// payments shortens their wait by sending them just before then.
 	BatchClosesInUs uint32 `protobuf:"varint,4,opt,name=batch_closes_in_us,json=batchClosesInUs,proto3" json:"batch_closes_in_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The validator takes refs.
+	TakesRefs     bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -1039,6 +1052,13 @@ func (x *SubmitStreamResponse) GetBatchClosesInUs() uint32 {
 		return x.BatchClosesInUs
 	}
 	return 0
+}
+
+func (x *SubmitStreamResponse) GetTakesRefs() bool {
+	if x != nil {
+		return x.TakesRefs
+	}
+	return false
 }
 
 // Ref names a payment. The server derives the id from it.
@@ -1771,16 +1791,19 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"b\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\"\xa7\x01\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xc6\x01\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x04R\breceived\x12+\n" +
-	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\"5\n" +
+	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\x12\x1d\n" +
+	"\n" +
+	"takes_refs\x18\x05 \x01(\bR\ttakesRefs\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +

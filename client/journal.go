@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/money"
 )
@@ -120,7 +120,7 @@ func (j *journal) noteOutcomes(refs []money.Ref, results []Result) (line uint64)
 	j.noteUnanswered(time.Now())
 	for i, r := range results {
 		if r.Confirmed() {
-			j.add(lineTold, appendRef(nil, refs[i]))
+			j.add(lineTold, api.AppendRef(nil, refs[i]))
 		}
 	}
 	return j.want()
@@ -163,10 +163,6 @@ func (j *journal) progress() (synced uint64, tried <-chan struct{}) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.synced, j.tried
-}
-
-func appendRef(to []byte, ref money.Ref) []byte {
-	return append(binary.BigEndian.AppendUint64(to, uint64(ref.Expiry)), ref.Digest[:]...)
 }
 
 func (j *journal) add(kind byte, value []byte) {

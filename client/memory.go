@@ -46,13 +46,11 @@ func (m *memory) lastConfirmed() money.Ref {
 }
 
 // remembering has a payment's result, on which two sites agree, pass through the memory on its way to done.
-func (c *Client) remembering(payment []byte, done func(Result)) func(Result) {
+func (c *Client) remembering(ref money.Ref, done func(Result)) func(Result) {
 	return func(r Result) {
 		if r.Confirmed() {
 			c.noteAnswer()
-			if ref, err := new(money.Payment).Decode(payment); err == nil {
-				c.memory.remember([]money.Ref{ref}, []Result{r})
-			}
+			c.memory.remember([]money.Ref{ref}, []Result{r})
 		}
 		done(r)
 	}

@@ -13,8 +13,8 @@ const (
 	Never           = time.Duration(math.MaxInt64)
 	noAlarm, inLine = -1, -2
 
-	// paymentOverheadBytes is about what a pending payment costs beside its bytes.
-	paymentOverheadBytes = 192
+	// paymentOverheadBytes is about what a pending payment costs beside its bytes and its question.
+	paymentOverheadBytes, questionBytes = 192, 128
 )
 
 // A Payment is a request on its way. Until it is finished, it has an alarm for its deadline, and
@@ -33,6 +33,7 @@ type Payment struct {
 
 	twoSites bool        // see second.go
 	heard    siteAnswers // that no retry would improve
+	question *question   // or nil; see question.go
 
 	probe     bool          // it has been sent to every validator
 	repeat    bool          // it is only a probe: the copy of a payment that is confirmed
@@ -52,7 +53,12 @@ func NewPayment(raw []byte, born, deadline time.Duration, done, observe func(api
 }
 
 // Bytes returns about how much memory the payment takes until it is finished.
-func (p *Payment) Bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
+func (p *Payment) Bytes() int64 {
+	if p.question != nil {
+		return int64(len(p.raw)) + paymentOverheadBytes + questionBytes
+	}
+	return int64(len(p.raw)) + paymentOverheadBytes
+}
 
 // ageMS goes with every copy, since whichever reaches the coordinator first sets the payment's place in the queue.
 func (p *Payment) ageMS(now time.Duration) uint32 {

@@ -52,14 +52,15 @@ const (
 
 // A Validator is what the sender knows of one validator's results.
 type Validator struct {
-	home         bool
-	average      time.Duration // of its lags
-	probes       []*Payment    // that it has yet to answer
-	trustedAfter time.Duration // the end of its probation
-	settledAt    time.Duration // when it last gave a final answer
-	readSent     time.Duration // when the newest batch that it has read was sent
-	patience     time.Duration // see [gauge.patience], as it was then
-	failing      bool          // it has given no final answer since it last failed
+	home             bool
+	average          time.Duration // of its lags
+	probes           []*Payment    // that it has yet to answer
+	trustedAfter     time.Duration // the end of its probation
+	settledAt        time.Duration // when it last gave a final answer
+	readSent         time.Duration // when the newest batch that it has read was sent
+	patience         time.Duration // see [gauge.patience], as it was then
+	failing          bool          // it has given no final answer since it last failed
+	behind, behindAt time.Duration // see [Validator.noteBehind]
 
 	// These are renewed at each tick.
 	delay  time.Duration // the longest of its streams; see [transit.delay]

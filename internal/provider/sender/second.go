@@ -8,7 +8,7 @@ import (
 )
 
 // One validator may be stolen, and say anything. So a payment can be made to end only with an answer that two sites
-// have given. After one site's, it goes to a site that has yet to give one, until two agree. By then the cluster
+// have given. If a question does not bring the second (question.go), the payment goes to a site that has yet to give one, until two agree. By then the cluster
 // has its outcome, so that copy needs no consensus. It is paid for by the answer before it, and not by the budget.
 
 // NeedTwoSites has a new payment end only with an answer that two sites give. It does not observe one that only one has given.
@@ -22,7 +22,23 @@ func (p *Payment) believes(result api.Result) bool {
 	if !p.heard.has(result.Site) {
 		p.heard = append(p.heard, result)
 	}
-	return slices.ContainsFunc(p.heard, func(earlier api.Result) bool { return earlier.Site != result.Site && agree(earlier, result) })
+	return p.heard.bearOut(result) || p.question != nil && siteAnswers{p.question.told}.bearOut(result)
+}
+
+// bearOut reports whether another site has given the same answer.
+func (all siteAnswers) bearOut(result api.Result) bool {
+	return slices.ContainsFunc(all, func(earlier api.Result) bool { return earlier.Site != result.Site && agree(earlier, result) })
+}
+
+// noteDispute counts an outcome that contradicts an earlier one. "Invalid" is about the bytes, and contradicts no question's answer.
+func (d *Sender) noteDispute(p *Payment, result api.Result, toQuestion bool) {
+	contradicts := func(other api.Result, ofBytes bool) bool {
+		invalid := other.Answer() == api.Answer_ANSWER_INVALID || result.Answer() == api.Answer_ANSWER_INVALID
+		return other.Final() && result.Final() && !agree(other, result) && (ofBytes || !invalid)
+	}
+	if slices.ContainsFunc(p.heard, func(r api.Result) bool { return contradicts(r, !toQuestion) }) || p.question != nil && contradicts(p.question.told, false) {
+		d.counters.Disputes.Add(1)
+	}
 }
 
 // agree allows for a payment that breaks several rules, of which each validator may name any.

@@ -11,7 +11,7 @@
 //   - Every copy after a payment's first comes out of one budget, which final answers fill (budget.go).
 //     A payment that was refused for lack of room may instead take the place of a new one, which then waits.
 //
-// A payment that needs two sites' word also goes to a second site, once the first has answered (second.go).
+// A payment that needs two sites' word is asked about at a second site (question.go), or else sent there too (second.go).
 package sender
 
 import (
@@ -41,6 +41,7 @@ var DefaultLimits = Limits{BatchPayments: 512, BatchBytes: 256 << 10, MinResends
 type Counters struct {
 	Pending, PendingBytes    atomic.Int64
 	Copies, TryAgains, Moved atomic.Uint64
+	Disputes                 atomic.Uint64
 	// QuestionBytes is how much of the window the client's questions may take. It is zero until the first tick.
 	QuestionBytes atomic.Int64
 }
@@ -57,14 +58,15 @@ type Sender struct {
 	sendBy   time.Duration // the last moment to send for one of the home validator's batches
 	excused  bool          // the streams were not watched in the last tick
 
-	alarms   alarms
-	backOffs backOffs
-	moved    byAge // taken off a stream, so older than any in fresh
-	seconds  []*secondQueue
-	fresh    queue
-	arrived  int // in fresh, since the last tick
-	budget   budget
-	window   window
+	alarms    alarms
+	backOffs  backOffs
+	moved     byAge // taken off a stream, so older than any in fresh
+	seconds   []*secondQueue
+	questions questions
+	fresh     queue
+	arrived   int // in fresh, since the last tick
+	budget    budget
+	window    window
 
 	confirmed []byte // a payment for the next probe
 }
@@ -121,6 +123,9 @@ func (d *Sender) Handle(now time.Duration, e Event) {
 		for p := e.Ended.older(Never); p != nil; p = e.Ended.older(Never) {
 			d.move(p)
 		}
+		for p := e.Ended.olderQuestion(Never); p != nil; p = e.Ended.olderQuestion(Never) {
+			d.askAgain(p)
+		}
 		d.remove(e.Ended)
 	case e.Retired != nil:
 		d.forget(e.Retired)
@@ -131,6 +136,7 @@ func (d *Sender) Handle(now time.Duration, e Event) {
 			d.sendBy = now + closesIn - e.From.transit.roundTrip - TickInterval
 		}
 		received := e.Response.Received
+		e.From.takesRefs = e.Response.TakesRefs
 		for i, number := range e.Response.Numbers {
 			d.answered(e.From, number, api.Result{Reason: e.Response.Reasons[i], Site: e.From.site})
 			received = max(received, number+1)
@@ -148,7 +154,11 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	p := f.payment
 	if p == nil {
 		return
+	} else if f.question {
+		d.questionAnswered(s, number, p, result)
+		return
 	}
+	d.noteDispute(p, result, false)
 	if !p.probe {
 		d.budget.gauge.observe(d.now, d.now-f.sent, result, p.refusals > 0)
 	}
@@ -169,7 +179,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 		}
 		if ends {
 			d.finish(p, result)
-		} else if s.carries(p, number) {
+		} else if s.carries(p, number) && !d.awaitQuestion(p) {
 			d.awaitSecond(p)
 		}
 		return
@@ -184,6 +194,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 		d.move(p)
 		return
 	}
+	d.questions.refused++
 	b, refusals := d.budget.backlogFor(d.now, result.Reason), p.refusals
 	if b.noteRefusal(d.now); result.Reason == api.Reason_REASON_OVERLOADED && b.size() > 0 {
 		refusals = 0 // it was refused by chance, and while it backed off a younger one would be sent in its place
@@ -213,7 +224,8 @@ func (d *Sender) Tick(now time.Duration) {
 	d.budget.release(now, elapsed, retry)
 	held := d.budget.takePlaces(now, &d.fresh, d.arrived, retry)
 	d.send(&d.fresh, len(d.fresh)-held, d.homeFirst)
-	d.arrived = 0
+	d.sendQuestions()
+	d.arrived, d.questions.refused = 0, d.questions.refused*math.Exp(-elapsed.Seconds()/briefTrouble.Seconds())
 	d.counters.QuestionBytes.Store(int64(d.window.forQuestions()))
 	d.window.warm(&d.router, d.limits.BatchBytes)
 	if d.now > d.probeUntil {
@@ -277,6 +289,9 @@ func (d *Sender) watch(s *Stream) {
 // evacuate moves the payments that have waited so long on a stream, if another can take them.
 // Once nothing more can be borrowed, those on a stream that is only slow are left to be answered there.
 func (d *Sender) evacuate(s *Stream, wait time.Duration, silent bool) {
+	for p := s.olderQuestion(d.now - wait); p != nil; p = s.olderQuestion(d.now - wait) {
+		d.askAgain(p)
+	}
 	if s.older(d.now-wait) == nil || d.anywhere() == nil {
 		return
 	}
@@ -353,6 +368,7 @@ func (d *Sender) sendBatch(s *Stream, q *queue, limit int) (taken int) {
 			continue
 		}
 		p.stream, p.number = s, s.noteSent(d.now, p)
+		d.askBeside(p)
 		batch.AgeMs = max(batch.AgeMs, p.ageMS(d.now))
 		batch.Payments = append(batch.Payments, p.raw)
 		size += len(p.raw)

@@ -23,13 +23,15 @@ type Stream struct {
 	record *Validator   // shared by all streams to its validator
 	heard  atomic.Int64 // when the last response came
 
-	transit transit
-	padded  bool
+	transit   transit
+	padded    bool
+	takesRefs bool
 
-	copies     []sentCopy // from the oldest unanswered copy on
-	first      uint64     // the number of copies[0]
-	searched   uint64     // no copy before this number is still relied on
-	unanswered int
+	copies            []sentCopy // from the oldest unanswered copy on
+	first             uint64     // the number of copies[0]
+	searched          uint64     // no copy before this number is still relied on
+	searchedQuestions uint64     // nor any question before this
+	unanswered        int        // without the questions
 }
 
 // NewStream returns a stream to a validator at a site.
@@ -41,10 +43,11 @@ func NewStream(link Link, site string, v *Validator) *Stream {
 // any goroutine, so that a busy sender does not take the validator for silent.
 func (s *Stream) Heard(now time.Duration) { s.heard.Store(int64(now)) }
 
-// A sentCopy is one copy of a payment. Its payment is nil once it is answered.
+// A sentCopy is one copy of a payment, or of its question. Its payment is nil once it is answered.
 type sentCopy struct {
-	payment *Payment
-	sent    time.Duration
+	payment  *Payment
+	sent     time.Duration
+	question bool
 }
 
 func (s *Stream) silence(now time.Duration) time.Duration { return now - time.Duration(s.heard.Load()) }
@@ -67,13 +70,20 @@ func (s *Stream) canSend(now time.Duration) bool { return s.inTouch(now) && s.li
 
 // noteSent notes that a copy of p is being sent, and returns its number.
 func (s *Stream) noteSent(now time.Duration, p *Payment) uint64 {
-	s.copies = append(s.copies, sentCopy{p, now})
+	s.copies = append(s.copies, sentCopy{p, now, false})
 	s.unanswered++
+	return s.first + uint64(len(s.copies)) - 1
+}
+
+// noteAsked is [Stream.noteSent] for the payment's question.
+func (s *Stream) noteAsked(now time.Duration, p *Payment) uint64 {
+	s.copies = append(s.copies, sentCopy{p, now, true})
 	return s.first + uint64(len(s.copies)) - 1
 }
 
 // send hands the link the copies that have been noted since the last call.
 func (s *Stream) send(now time.Duration, batch *api.SubmitStreamRequest) (bytes int) {
+	bytes = len(batch.Refs)
 	for _, raw := range batch.Payments {
 		bytes += len(raw)
 	}
@@ -90,7 +100,9 @@ func (s *Stream) noteAnswered(number uint64) sentCopy {
 	}
 	f := s.copies[i]
 	s.copies[i].payment = nil
-	s.unanswered--
+	if !f.question {
+		s.unanswered--
+	}
 	for len(s.copies) > 0 && s.copies[0].payment == nil {
 		s.copies, s.first = s.copies[1:], s.first+1
 	}
@@ -100,12 +112,24 @@ func (s *Stream) noteAnswered(number uint64) sentCopy {
 // carries reports whether this copy of p is the one that is relied on.
 func (s *Stream) carries(p *Payment, number uint64) bool { return p.stream == s && p.number == number }
 
+// asks is [Stream.carries] for the question of a payment that is unfinished.
+func (s *Stream) asks(p *Payment, number uint64) bool {
+	return !p.finished && p.question != nil && p.question.stream == s && p.question.number == number
+}
+
 // older returns the oldest payment that relies on this stream if it was sent before a time, or else nil.
-func (s *Stream) older(than time.Duration) *Payment {
-	for s.searched = max(s.searched, s.first); s.searched < s.first+uint64(len(s.copies)); s.searched++ {
-		if f := s.copies[s.searched-s.first]; f.sent >= than {
+func (s *Stream) older(than time.Duration) *Payment { return s.search(&s.searched, than, s.carries) }
+
+// olderQuestion does the same for questions.
+func (s *Stream) olderQuestion(than time.Duration) *Payment {
+	return s.search(&s.searchedQuestions, than, s.asks)
+}
+
+func (s *Stream) search(number *uint64, than time.Duration, reliedOn func(*Payment, uint64) bool) *Payment {
+	for *number = max(*number, s.first); *number < s.first+uint64(len(s.copies)); *number++ {
+		if f := s.copies[*number-s.first]; f.sent >= than {
 			break
-		} else if f.payment != nil && s.carries(f.payment, s.searched) {
+		} else if f.payment != nil && reliedOn(f.payment, *number) {
 			return f.payment
 		}
 	}

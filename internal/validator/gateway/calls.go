@@ -106,17 +106,20 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 	if err != nil {
 		return nil, err
 	}
-	q, sum := outcomeQuestions{refs, newAnswers[api.Reason](len(refs))}, guard.Items(refs)
-	reasons, err := await(ctx, s.Gateway, q, q.answers)
+	reasons, err := s.outcomes(ctx, refs)
 	if err != nil {
 		return nil, err
 	}
-	sum.Check(guard.Items(refs))
 	response := &api.OutcomesResponse{Outcomes: make([]*api.Outcome, len(reasons))}
 	for i, reason := range reasons {
 		response.Outcomes[i] = &api.Outcome{Answer: reason.Answer(), Reason: reason}
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (g *Gateway) outcomes(ctx context.Context, refs []money.Ref) ([]api.Reason, error) {
+	answers := newAnswers[api.Reason](len(refs))
+	return await(ctx, g, &outcomeQuestions{refs, guard.Items(refs), g.config.Core.Ask, answers.put}, answers)
 }
 
 func (s providerService) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
@@ -205,25 +208,27 @@ func await[T comparable](ctx context.Context, g *Gateway, r request, a *answers[
 // outcomeQuestions is a request for the outcomes of payments.
 type outcomeQuestions struct {
 	refs    []money.Ref
-	answers *answers[api.Reason]
+	sum     guard.Sum // of those
+	ask     func([]protocol.Ref, func(int, protocol.Answer))
+	deliver func(i int, reason api.Reason)
 }
 
-func (outcomeQuestions) ItemBytes(int) int                 { return 0 }
-func (q outcomeQuestions) Refuse(i int, reason api.Reason) { q.answers.put(i, reason) }
+func (*outcomeQuestions) ItemBytes(int) int                 { return 0 }
+func (q *outcomeQuestions) Refuse(i int, reason api.Reason) { q.deliver(i, reason) }
 
-func (q outcomeQuestions) start(w *worker, j *intake.Job) {
-	refs := make([]protocol.Ref, j.To-j.From)
+func (q *outcomeQuestions) start(w *worker, j *intake.Job) {
 	from, extra := guard.Keep(j.From), 0.0
+	refs := w.checker.Questions(q.refs[from.Get():j.To])
+	q.sum.Check(guard.Items(q.refs))
 	for i := range refs {
-		refs[i] = w.checker.Question(q.refs[from.Get()+i])
 		extra += w.queue.AgeSurcharge(refs[i], j.Arrived)
 	}
 	w.checker.Check()
 	w.queue.ChargeExtra(j, extra, time.Now())
 	w.queue.Await(j, len(refs))
-	w.config.Core.Ask(refs, func(i int, a protocol.Answer) {
+	q.ask(refs, func(i int, a protocol.Answer) {
 		w.queue.Await(j, -1)
-		q.answers.put(from.Get()+i, intake.Reasons[a])
+		q.deliver(from.Get()+i, intake.Reasons[a])
 	})
 }
 

@@ -124,11 +124,11 @@ func (g *Gateway) proveAtNewHomes(ctx context.Context, wanted []wantedProof, tri
 	if len(wanted) == 0 {
 		return
 	}
-	q := outcomeQuestions{answers: newAnswers[api.Reason](len(wanted))}
+	var refs []money.Ref
 	for _, w := range wanted {
-		q.refs = append(q.refs, w.ref)
+		refs = append(refs, w.ref)
 	}
-	if _, err := await(ctx, g, q, q.answers); err == nil {
+	if _, err := g.outcomes(ctx, refs); err == nil {
 		homes := g.config.Replicas.Homes()
 		_ = g.prove(ctx, slices.DeleteFunc(wanted, func(w wantedProof) bool { return homes.Of(&w.question) == tried.Of(&w.question) }), homes)
 	}

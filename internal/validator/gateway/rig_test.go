@@ -71,6 +71,8 @@ func (c *fakeCore) Ask(refs []protocol.Ref, reply func(int, protocol.Answer)) {
 	}
 }
 
+func (c *fakeCore) Await(refs []protocol.Ref, reply func(int, protocol.Answer)) { c.Ask(refs, reply) }
+
 func (c *fakeCore) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
