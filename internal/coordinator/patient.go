@@ -69,6 +69,7 @@ func (in *intake) mayBeDecided(ref protocol.Ref, req *request) bool {
 	return where != outcome.Found && ref.Expiry >= in.ledger.time && in.ledger.isHome(&ref)
 }
 
+// inFirstAttempt reports whether there is a request, and it needs nothing more from any validator.
 func (req *request) inFirstAttempt() bool { return req != nil && req.retries == 0 && !req.stranded }
 
 // take ends the hold on a payment's question, and returns who has asked it.
@@ -91,7 +92,7 @@ func (in *intake) watchHeld() {
 		for _, ask.Ref = range ask.refs {
 			if a, found := held.askers.Get(ask.Tag.Key()); !found || a != (asker{ask.waiter, ask.Tail}) {
 				continue
-			} else if in.requestFor(&ask.Ref).inFirstAttempt() {
+			} else if in.requestFor(&ask.Ref) != nil {
 				kept = append(kept, ask.Ref)
 			} else {
 				held.askers.Delete(ask.Tag.Key())

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 )
 
 const (
@@ -32,8 +34,10 @@ type model struct {
 	// luck is the most that chance adds to the burst that limit allows. With none, the
 	// first site to be served takes all the room that the sites share.
 	luck     time.Duration
-	twoSites bool    // must agree on each payment
-	uplink   *uplink // or nil, for one without a limit
+	twoSites bool                     // must agree on each payment
+	ledger   map[money.Ref]api.Reason // what has been decided; nil unless the sites take questions
+	liar     string                   // the site that passes no payment on to the ledger
+	uplink   *uplink                  // or nil, for one without a limit
 }
 
 type modelSite struct {
@@ -42,6 +46,7 @@ type modelSite struct {
 	socket   []*api.SubmitStreamRequest // behind an uplink
 	buffered int
 	silent   bool
+	mum      bool          // it answers no question
 	deaf     bool          // it reads nothing from an uplink, but is still heard
 	delay    time.Duration // added to each answer
 	received uint64
@@ -64,9 +69,10 @@ func newModelSite(site string, home bool) *modelSite {
 }
 
 type modelCopy struct {
-	number  uint64
-	raw     []byte
-	checked time.Duration
+	number   uint64
+	raw      []byte
+	checked  time.Duration
+	question bool
 }
 
 type modelResult struct {
@@ -106,7 +112,10 @@ func (m *model) pay(raw []byte, deadline time.Duration) {
 	p.done = func(r api.Result) {
 		m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born})
 	}
-	p.twoSites = m.twoSites
+	if p.twoSites = m.twoSites; m.ledger != nil {
+		p.raw = binary.BigEndian.AppendUint64(slices.Clone(raw), rand.Uint64())
+		p.AskBy(modelRef(p.raw))
+	}
 	m.counters.Pending.Add(1)
 	m.counters.PendingBytes.Add(p.Bytes())
 	m.Accept([]*Payment{p})
@@ -144,18 +153,25 @@ func (m *model) serve(s *modelSite) {
 	for batch := m.read(s); batch != nil; batch = m.read(s) {
 		for _, raw := range batch.Payments {
 			m.busyUntil = max(m.busyUntil, m.clock) + m.workTime
-			s.held = append(s.held, modelCopy{s.received, raw, m.busyUntil})
+			s.held = append(s.held, modelCopy{s.received, raw, m.busyUntil, false})
+			s.received++
+		}
+		for ref := range slices.Chunk(batch.Refs, api.RefBytes) {
+			s.held = append(s.held, modelCopy{s.received, ref[8:], m.clock, true})
 			s.received++
 		}
 	}
 	s.receipts = append(s.receipts, s.received)
-	response := &api.SubmitStreamResponse{Received: s.receipts[0]}
+	response := &api.SubmitStreamResponse{Received: s.receipts[0], TakesRefs: m.ledger != nil}
 	s.receipts = s.receipts[1:]
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
 		if m.clock-c.checked < roundTrip+s.delay {
 			return false
 		}
 		reason := m.judge(s.site, c.raw)
+		if m.ledger != nil && s.site != m.liar && reason != 0 {
+			reason = m.fromLedger(s, c, reason)
+		}
 		if reason == 0 {
 			return false
 		}

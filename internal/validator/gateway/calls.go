@@ -106,20 +106,17 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 	if err != nil {
 		return nil, err
 	}
-	reasons, err := s.outcomes(ctx, refs)
+	q, sum := outcomeQuestions{refs, newAnswers[api.Reason](len(refs))}, guard.Items(refs)
+	reasons, err := await(ctx, s.Gateway, q, q.answers)
 	if err != nil {
 		return nil, err
 	}
+	sum.Check(guard.Items(refs))
 	response := &api.OutcomesResponse{Outcomes: make([]*api.Outcome, len(reasons))}
 	for i, reason := range reasons {
 		response.Outcomes[i] = &api.Outcome{Answer: reason.Answer(), Reason: reason}
 	}
 	return connect.NewResponse(response), nil
-}
-
-func (g *Gateway) outcomes(ctx context.Context, refs []money.Ref) ([]api.Reason, error) {
-	answers := newAnswers[api.Reason](len(refs))
-	return await(ctx, g, &outcomeQuestions{refs, guard.Items(refs), g.config.Core.Ask, answers.put}, answers)
 }
 
 func (s providerService) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
@@ -208,27 +205,29 @@ func await[T comparable](ctx context.Context, g *Gateway, r request, a *answers[
 // outcomeQuestions is a request for the outcomes of payments.
 type outcomeQuestions struct {
 	refs    []money.Ref
-	sum     guard.Sum // of those
-	ask     func([]protocol.Ref, func(int, protocol.Answer))
-	deliver func(i int, reason api.Reason)
+	answers *answers[api.Reason]
 }
 
-func (*outcomeQuestions) ItemBytes(int) int                 { return 0 }
-func (q *outcomeQuestions) Refuse(i int, reason api.Reason) { q.deliver(i, reason) }
+func (outcomeQuestions) ItemBytes(int) int                 { return 0 }
+func (q outcomeQuestions) Refuse(i int, reason api.Reason) { q.answers.put(i, reason) }
 
-func (q *outcomeQuestions) start(w *worker, j *intake.Job) {
+func (q outcomeQuestions) start(w *worker, j *intake.Job) {
+	w.askOutcomes(j, q.refs, w.config.Core.Ask, q.answers.put)
+}
+
+// askOutcomes puts a job's part of some questions to the core.
+func (w *worker) askOutcomes(j *intake.Job, all []money.Ref, ask func([]protocol.Ref, func(int, protocol.Answer)), deliver func(int, api.Reason)) {
 	from, extra := guard.Keep(j.From), 0.0
-	refs := w.checker.Questions(q.refs[from.Get():j.To])
-	q.sum.Check(guard.Items(q.refs))
+	refs := w.checker.Questions(all[from.Get():j.To])
 	for i := range refs {
 		extra += w.queue.AgeSurcharge(refs[i], j.Arrived)
 	}
 	w.checker.Check()
 	w.queue.ChargeExtra(j, extra, time.Now())
 	w.queue.Await(j, len(refs))
-	q.ask(refs, func(i int, a protocol.Answer) {
+	ask(refs, func(i int, a protocol.Answer) {
 		w.queue.Await(j, -1)
-		q.deliver(from.Get()+i, intake.Reasons[a])
+		deliver(from.Get()+i, intake.Reasons[a])
 	})
 }
 

@@ -124,11 +124,11 @@ func (g *Gateway) proveAtNewHomes(ctx context.Context, wanted []wantedProof, tri
 	if len(wanted) == 0 {
 		return
 	}
-	var refs []money.Ref
+	q := outcomeQuestions{answers: newAnswers[api.Reason](len(wanted))}
 	for _, w := range wanted {
-		refs = append(refs, w.ref)
+		q.refs = append(q.refs, w.ref)
 	}
-	if _, err := g.outcomes(ctx, refs); err == nil {
+	if _, err := await(ctx, g, q, q.answers); err == nil {
 		homes := g.config.Replicas.Homes()
 		_ = g.prove(ctx, slices.DeleteFunc(wanted, func(w wantedProof) bool { return homes.Of(&w.question) == tried.Of(&w.question) }), homes)
 	}
