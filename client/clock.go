@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -108,23 +109,25 @@ func (c *Client) refine(ctx context.Context, told readings, offset time.Duration
 func (c *Client) bound(ctx context.Context, offset, reach time.Duration) time.Duration {
 	asked := time.Now()
 	var refs []money.Ref
-	for ahead := reach; ahead >= -reach; ahead -= time.Second { // "expired" comes last and prevails, since one group's time may lag
-		refs = append(refs, money.Ref{Expiry: asked.Add(offset + ahead).Unix()})
+	for ahead := reach; ahead >= 0; ahead -= time.Second { // the farthest first, in case the provider's limit allows only a few
+		refs = append(refs, money.Ref{Expiry: asked.Add(offset + ahead).Unix()}, money.Ref{Expiry: asked.Add(offset - ahead).Unix()})
 	}
+	refs = slices.Compact(refs)
 	results, err := c.askOutcomes(ctx, refs)
 	if err != nil {
 		return offset
 	}
+	least := time.Duration(math.MinInt64)
 	for i, r := range results {
 		switch expires := time.Unix(refs[i].Expiry+1, 0); r.Reason {
 		case api.Reason_REASON_UNDECIDED:
 			offset = min(offset, expires.Sub(asked))
 		case api.Reason_REASON_EXPIRED, api.Reason_REASON_LOST_IN_RESTORE, api.Reason_REASON_TOO_OLD_TO_SAY:
-			offset = max(offset, time.Until(expires))
+			least = max(least, time.Until(expires))
 		default: // "try again" bounds nothing
 		}
 	}
-	return offset
+	return max(offset, least) // "expired" prevails, since one group's time may lag
 }
 
 // arbitrate returns the offset that is nearest to the cluster's agreed time, or the fallback if the cluster cannot say. It asks
@@ -178,11 +181,13 @@ func (c *Client) followClock(ctx context.Context) {
 	if len(offsets) <= len(c.config.Sites)/2 {
 		return
 	}
-	present, offset := c.offset(), median(offsets)
+	present, offset, least := c.offset(), median(offsets), clockStep
 	if agreeing(offsets, clockTolerance) <= len(c.config.Sites)/2 {
-		offset = c.arbitrate(ctx, offsets, present)
+		// No majority will correct a smaller error, and the provider may be allowed few more questions.
+		slowest := slices.Max(clocks.sorted(func(r reading) time.Duration { return r.took }))
+		offset, least = c.arbitrate(ctx, offsets, present), min(c.bearableError()+time.Second+slowest, clockStep)
 	}
-	if (offset - present).Abs() <= clockStep {
+	if (offset - present).Abs() <= least {
 		offset = present
 	}
 	c.clockOffset.Store(int64(c.refine(ctx, clocks, offset)))

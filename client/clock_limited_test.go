@@ -87,3 +87,20 @@ func TestThreeRightClocksCorrectASmallErrorInOneRoundAtNoCost(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1607. Two clocks are wrong, a third site has no validator, and the provider may ask two questions a second.
+func TestAClientWithALowLimitFindsTheRightClocksInOneRound(t *testing.T) {
+	const window = 4 * time.Second
+	for _, wrongBy := range []time.Duration{-8 * time.Second, -5 * time.Second, -3 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			stubs := []stub{{skew: wrongBy}, {skew: wrongBy}, {}, {}, {down: connect.CodeUnavailable}}
+			c := withWindow(stubbed(t, slices.Collect(slices.Chunk(stubs, 1))...), window, wrongBy)
+			for i, site := range c.validators() {
+				site[0].provider = sparing{stubs[i]}
+			}
+			if left := errorAfterARound(t.Context(), c); left.Abs() >= window/2 {
+				t.Errorf("an error of %v became %v", wrongBy, left)
+			}
+		})
+	}
+}

@@ -179,10 +179,12 @@ func (c *Client) mostAgreed(ctx context.Context, enough int, limit time.Duration
 		go func() { answers <- c.askSite(calls, site) }()
 	}
 	var all []*listing
+	var shown shownRolls
 	best, heard, proven := new(listing), map[string]bool{}, c.roster.proven()
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
-		proven = c.newerRoll(proven, l)
+		shown = c.addRoll(shown, l)
+		proven = c.newestRoll(shown)
 		// A thief can make the round last, so a running client shuts it out at once. One that is starting must count its site first.
 		if c.roster.held() != nil {
 			c.roster.prove(proven)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/durable"
-	"kestrel.example/kestrel/internal/provider/roll"
 	"kestrel.example/kestrel/money"
 )
 
@@ -110,7 +109,7 @@ func (d stateDir) save(name string, value any) error {
 
 // keepState saves what has changed, and does so a last time at Close.
 func (c *Client) keepState() {
-	confirmed, version := loadState[money.Ref](c.state, confirmedFile), loadState[roll.Roll](c.state, rollFile).Version
+	confirmed, version := loadState[money.Ref](c.state, confirmedFile), c.savedRoll().Version
 	for running := true; running; {
 		select {
 		case <-time.After(saveStateInterval):
@@ -120,7 +119,7 @@ func (c *Client) keepState() {
 		if latest := c.memory.lastConfirmed(); latest != confirmed && c.state.save(confirmedFile, latest) == nil {
 			confirmed = latest
 		}
-		if r := c.roster.settledRoll(); r.Version > version && c.state.save(rollFile, r) == nil {
+		if r := c.roster.settledRoll(); r.Version > version && c.state.save(rollFile, r.Proof) == nil {
 			version = r.Version
 		}
 	}

@@ -203,3 +203,34 @@ func TestAClientLeavesAFalseListOnceAnHonestSiteAnswers(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1603. The thief at a holds the credentials of three replicas of the map, of which the operator has replaced two.
+func TestReplacedMapCredentialsKeepNoNewClientFromStarting(t *testing.T) {
+	for _, lost := range []int{0, 2} {
+		sites, config := startWithThief(t)
+		give(signedList(2, sites[1:], mapReplicas(2, 3, 4)), sites[1:]...)
+		give(signedList(9, sites[:1], mapReplicas(0, 1, 2)), sites[0])
+		for i, site := range sites[1:] {
+			if site.delay.Store(int64(50 * time.Millisecond)); i < lost {
+				site.server.Close()
+			}
+		}
+		if c := dial(t, config); asksThief(t, c, sites[0]) {
+			t.Error("the client asked the thief")
+		}
+	}
+}
+
+// Bug 1604. The second cluster stands for the first after its stolen authority has been replaced.
+func TestARollThatAFormerAuthoritySignedDoesNotOutlastARestart(t *testing.T) {
+	thieves, before := startWithThief(t)
+	give(signedList(9, thieves[:3], mapReplicas(0, 1, 2)), thieves...)
+	dial(t, before).Close()
+
+	sites, config := startWithThief(t)
+	give(signedList(2, sites, mapReplicas(0, 1, 2)), sites...)
+	sites[0].server.Close()
+	sites[1].server.Close()
+	config.StateDir = before.StateDir
+	dial(t, config)
+}

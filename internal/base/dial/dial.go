@@ -25,7 +25,17 @@ type patientKey struct{}
 // Patiently returns a context under which a dial whose saved addresses all refuse waits for its name's first look-up, since the host
 // may have moved. If the node and the name server are both down, the failure comes that much later. So it suits a caller that tries other nodes meanwhile.
 func Patiently(ctx context.Context) context.Context {
-	return context.WithValue(ctx, patientKey{}, true)
+	return context.WithValue(ctx, patientKey{}, lookupTimeout)
+}
+
+// ForACommand is [Patiently] for a command, which may dial a node only once, and may be waiting for nothing else. So it waits for a second at most.
+func ForACommand(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, max(patienceOf(ctx), timing.Failover))
+}
+
+func patienceOf(ctx context.Context) time.Duration {
+	patience, _ := ctx.Value(patientKey{}).(time.Duration)
+	return patience
 }
 
 // DialContext is like [net.Dialer.DialContext].
@@ -41,7 +51,10 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		asked.awaitBriefly(ctx)
 	}
 
-	patient := asked.first && ctx.Value(patientKey{}) != nil
+	var patience <-chan time.Time // nil once it is over
+	if wait := patienceOf(ctx); asked.first && wait > 0 {
+		patience = time.After(wait - time.Since(asked.began))
+	}
 
 	type attempt struct {
 		ip   netip.Addr
@@ -69,7 +82,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 					}
 				}
 			}()
-		} else if len(failures) == len(tried) && (len(tried) > 0 && !patient || answered == nil) {
+		} else if len(failures) == len(tried) && (len(tried) > 0 && patience == nil || answered == nil) {
 			return nil, cmp.Or(errors.Join(failures...), asked.failure(name))
 		}
 		select {
@@ -84,6 +97,8 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 			}
 		case <-answered:
 			answered = nil
+		case <-patience:
+			patience = nil
 		case <-late:
 			late = nil
 		case <-ctx.Done():

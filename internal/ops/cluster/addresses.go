@@ -27,7 +27,12 @@ const (
 var dialers sync.Map
 
 // DirectDialer is [Cluster.Dialer] for a command whose connections pass no shaper.
-func (c *Cluster) DirectDialer() DialFunc { return c.remembering(c.commandsAddressFiles()...) }
+func (c *Cluster) DirectDialer() DialFunc {
+	open := c.remembering(c.commandsAddressFiles()...)
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return open(dial.ForACommand(ctx), network, address)
+	}
+}
 
 // commandsAddressFiles returns the file beside the cluster file, and one for a user who may not write there.
 func (c *Cluster) commandsAddressFiles() []string {

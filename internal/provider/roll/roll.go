@@ -31,6 +31,8 @@ type Roll struct {
 	Serials []string
 	// FoundedFrom, in the first version of a later epoch, is the version from which that took its validators.
 	FoundedFrom uint64
+	// Proof is the offer that [Roll.Newer] took it from.
+	Proof *api.SignedRoll
 }
 
 // String returns the text that is hashed and sent.
@@ -119,5 +121,6 @@ func (r Roll) Newer(offer *api.SignedRoll, network money.Network, authority *x50
 	if len(signers) <= money.Sites/2 {
 		return r
 	}
+	offered.Proof = offer
 	return offered
 }

@@ -37,6 +37,8 @@ const (
 const (
 	// SilentAfter is how long a stream may go without a heartbeat before its site is taken for lost.
 	SilentAfter = api.HeartbeatInterval + lateAfter
+	// silentPatience is the most that [gauge.patience] adds to that. Beside a backlog of a second, more would make the payments late.
+	silentPatience = 2 * lateAfter
 	// probeInterval is the time between probes, which go on for probeFor after the last late
 	// payment, and while a validator at home is avoided. It is longer if there are many validators.
 	probeInterval = api.HeartbeatInterval

@@ -263,7 +263,7 @@ func (d *Sender) watch(s *Stream) {
 		s.link.HangUp()
 	}
 	patience := min(s.record.patience, d.budget.gauge.patience(d.now))
-	gone := s.silence(d.now) > SilentAfter+patience
+	gone := s.silence(d.now) > SilentAfter+min(patience, silentPatience)
 	if gone {
 		s.record.fail(d.now)
 	}

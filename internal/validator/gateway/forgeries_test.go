@@ -42,3 +42,25 @@ func TestAForgerIsKeptApartJustWhereItWouldSpoilABatch(t *testing.T) {
 		t.Errorf("%d batches, want %d, with the answers %v", got, want, answers)
 	}
 }
+
+// Bug 1386. Signatures are checked together, here and at the checker, and a forgery doubles the cost of those beside it.
+func TestOnlyAProvidersFirstForgeryGetsAmongOthersSignatures(t *testing.T) {
+	if !ed25519x8.Supported() {
+		t.Skip("there is no vector unit")
+	}
+	r := newRig(t)
+	g := New(r.config) // whose only worker is this test
+	w, forger := g.newWorker(), &account{Account: intake.NewAccount()}
+	want := []api.Reason{api.Reason_REASON_MALFORMED, api.Reason_REASON_SETTLED, api.Reason_REASON_BAD_SIGNATURE, api.Reason_REASON_SETTLED}
+	for round := range 10 {
+		got, payments := make([]api.Reason, len(want)), [][]byte{{1}, r.payment().Encode(), forged(r.payment()), r.payment().Encode()}
+		g.queue.Admit(forger.Calls, g.newSubmission(forger, payments, 0, func(i int, reason api.Reason) { got[i] = reason }), len(payments), time.Now())
+		next, _ := g.queue.Take(time.Now())
+		if w.start(next); round > 0 && w.checker.Signatures() != 2 {
+			t.Fatalf("in round %d the batch has %d signatures, of which 2 are good", round, w.checker.Signatures())
+		}
+		if w.finish(); !slices.Equal(got, want) {
+			t.Fatalf("in round %d the answers are %v", round, got)
+		}
+	}
+}
