@@ -74,7 +74,20 @@ func (r *recording) record(ctx context.Context) (Result, error) {
 	return Result{Report: report, Seed: r.Seed, ConfirmedPerSecond: int(float64(report.Confirmed) / r.played.Seconds())}, err
 }
 
+// withDefaults pays through a client that has a program's defaults. Its questions still get one site's word, so that the history has each.
+type withDefaults struct {
+	*client.Client
+	payer *client.Client
+}
+
+func (p withDefaults) Send(r client.Request) error { return p.payer.Send(r) }
+
 func (r *recording) writeHistory(ctx context.Context) error {
+	stateDir, err := os.MkdirTemp("", "kestrel-chaos-clients")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stateDir)
 	var providers, auditors [protocol.Sites]*client.Client
 	var connected []*client.Client
 	closeClients := sync.OnceFunc(func() {
@@ -92,6 +105,16 @@ func (r *recording) writeHistory(ctx context.Context) error {
 				return err
 			}
 			bySite[site], connected = c, append(connected, c)
+		}
+	}
+	var payers [protocol.Sites]clients.Provider
+	for site := range protocol.Site(protocol.Sites) {
+		if payers[site] = providers[site]; site%2 == 1 {
+			c, err := r.config.ConnectKeeping(opening, protocol.Provider, "", site, filepath.Join(stateDir, site.String()))
+			if err != nil {
+				return err
+			}
+			payers[site], connected = withDefaults{providers[site], c}, append(connected, c)
 		}
 	}
 	issuer, err := clients.OpenIssuer(opening, r.config, providers[0])
@@ -114,12 +137,17 @@ func (r *recording) writeHistory(ctx context.Context) error {
 	r.history = check.NewRecorder(header, time.Now, out)
 	r.loop = &countingLoop{waiting: map[int]int{}, Loop: &clients.Loop{
 		Context: ctx, Issuer: issuer,
-		Provider: func(c workload.Caller) clients.Provider { return providers[c%protocol.Sites] },
+		Provider: func(c workload.Caller) clients.Provider { return payers[c%protocol.Sites] },
 		Auditor:  func(c workload.Caller) *client.Client { return auditors[c%protocol.Sites] },
 	}}
 	err = errors.Join(r.play(ctx, issuer), issuer.Close(ctx))
 	closeClients() // late answers are recorded until then
 	r.history.Close()
+	for _, c := range connected {
+		if disputes := c.Stats().Disputes; disputes > 0 {
+			err = errors.Join(err, fmt.Errorf("%d final answers contradicted another about the same payment", disputes))
+		}
+	}
 	return errors.Join(err, out.Close(), file.Close())
 }
 

@@ -51,14 +51,15 @@ func TestLongWaitsThatAreOverDelayNoFailover(t *testing.T) {
 	}
 }
 
-// Bug 1602. Every payment waits a second, before and after the home site is lost.
-func TestASiteThatIsLostDuringABacklogIsLeftWithinTwoSeconds(t *testing.T) {
+// Bug 1602. The home site is lost, and every payment waits a second, when another goes.
+func TestASecondSiteThatIsLostDuringABacklogIsLeftWithinTwoSeconds(t *testing.T) {
 	m, late := newModel(), []byte{'l'}
 	for _, s := range m.sites {
 		s.delay = time.Second - roundTrip
 	}
-	m.run(6*time.Second, 2000, purchase)
 	m.sites[0].silent = true
+	m.run(6*time.Second, 2000, purchase)
+	m.sites[1].silent = true
 	m.run(3*time.Second, 2000, late)
 	m.run(5*time.Second, 0)
 	m.expectWithin(t, late, 2*time.Second)
