@@ -88,7 +88,7 @@ func TestThreeRightClocksCorrectASmallErrorInOneRoundAtNoCost(t *testing.T) {
 	}
 }
 
-// Bug 1607. Two clocks are wrong, a third site has no validator, and the provider may ask two questions a second.
+// Bug 1388. Two clocks are wrong, a third site has no validator, and the provider may ask two questions a second.
 func TestAClientWithALowLimitFindsTheRightClocks(t *testing.T) {
 	const window = 4 * time.Second
 	for _, wrongBy := range []time.Duration{-8 * time.Second, -5 * time.Second, -3 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second} {

@@ -22,7 +22,7 @@ All four need the same answer under two sites' certificates, unless `Config.OneS
 
 ## Cost
 
-About 0.2 s for each payment. Validators and checkers verify it twice, and it counts against the provider's limit at two validators. A client that reaches only one site gets no final answer. Wallets are unchanged.
+Below level 2, about 0.2 s for each payment, which validators and checkers verify twice. [1600](1600-second-site-doubles-the-work.md) removes most of that. A client that reaches only one site gets no final answer. Wallets are unchanged.
 
 ## Attack
 

@@ -1,6 +1,6 @@
 # 1386. A few forgeries double the cost of everybody's signatures
 
-Open. 2027-01-09. K50, from a review of the hot path.
+Mended for forgeries. 2027-01-09. K50, from a review of the hot path.
 
 ## Cause
 
@@ -16,13 +16,23 @@ We halved the equations at each failure, down to 128 signatures, and doubled the
 | with halving | 1.87 | 2.59 | 3.13 | 4.22 | 4.14 |
 
 A forger needs only three or four times as many, which is far within the default limit, so we did not keep it.
-The next to try is to give a forger's flow its own batches and its own verifier, at checkers too. That needs timing at the peak, since one bad customer would then cost a large honest provider its batching.
+
+## Fix
+
+For two seconds after a provider's forgery, a validator first checks its payments by a verifier of their own. Only those that pass join the batch and go to the checker.
+So a provider spoils about one batch in two seconds, however many forgeries it sends, and keeps its batching.
+
+## Cost
+
+In those seconds the validator verifies that provider's good payments twice, at the usual price. One bad customer of a large provider can keep that up. It has not been timed at the peak.
+
+## What is left
 
 A plain call also costs more than its price. The published prices let a provider reach its limit with a call for each payment, so that price cannot rise. The cost stays in proportion to the limit.
 
 ## Tests
 
-`TestRareForgeriesLeaveOtherSignaturesTheirEquations` shows it, and fails.
+`TestOnlyAProvidersFirstForgeryGetsAmongOthersSignatures` failed before. It replaces a test of the verifier alone, which cannot know whose signatures it has.
 
 ## Attack
 

@@ -19,4 +19,4 @@ The measure stops where more would change nothing, and falls while no answers co
 ## What is left
 
 A site that is lost within that time is still left late (K138). After waits of a second, its payments took 1.2 s, which is within the promised two.
-`TestASiteThatIsLostJustAfterABacklogIsLeftInTime` asks for the usual 0.55 s, and is expected to fail. No cure has been tried, since that silence looks like a starved validator's.
+`TestASiteThatIsLostJustAfterABacklogIsLeftInTime` asks for the usual 0.55 s, and is expected to fail. That silence looks like a starved validator's. [1602](1602-second-lost-site-is-left-late.md) bounds the wait.
