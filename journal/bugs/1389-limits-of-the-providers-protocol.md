@@ -5,6 +5,8 @@ Open. 2027-01-09. K54, K79 and K103, from reviews and an outside check.
 **K79: plain clients took up to 6.6 s as two sites were lost.** That check's client doubles its pauses up to three seconds, which the protocol's page allowed, and sends one copy at a time.
 The page also told a plain client to take one site's word, and never to repeat a refused copy. It now bounds the pauses, and has two sites agree.
 A client written to it [waited 0.9 s at most](../client-defaults.md) at a low rate. Nobody has run one at the peak, where [63](63-one-fault-at-the-peak.md) still applies.
+We also cut that check's pauses to 250 ms, and ran `--plan payday --rate 5000 --duration 1m --seed 954895572` once, on five cores of a busy machine. No answer was wrong, but the loss of two sites still cost up to 3.8 s, and 2.1 s for payments sent to every site.
+The machine's timers were up to 0.6 s late, and that client follows few of the page's other rules. So the pauses alone are no cure, and we have not traced the rest.
 
 **K103: a starved validator says "try again".** One whose own loop has stood still had sent no probe, and yet refused at once. It now gives its probes their 450 ms first (`TestAStallOfOurOwnIsNotTakenForACut`).
 The rest stays. We promise that a validator which hears no majority says so within 0.9 s, and one whose readers get no processor hears none. So no longer wait is allowed.

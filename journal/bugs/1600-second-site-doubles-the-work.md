@@ -1,6 +1,6 @@
 # 1600. Asking a second site doubles the work, so one machine misses the peak
 
-Mended at level 2. 2027-01-09. It came with the cure of K51 ([1380](1380-one-validator-fools-the-client.md)), and a run at the peak found it. It was never released.
+Mended at level 2, but for some waits. 2027-01-09. It came with the cure of K51 ([1380](1380-one-validator-fools-the-client.md)), and a run at the peak found it. It was never released.
 
 ## How it showed
 
@@ -21,6 +21,10 @@ The benchmark now runs with the client's defaults, and so do the payments of two
 
 `TestASecondSitesWordCostsNoCopyAndNoRoundTrip`, `TestALiarEndsNoPaymentThatIsAskedAbout` and the others in its file, `TestAQuestionThatComesBeforeItsPaymentSharesItsAnswer` and `TestAStreamsRefsAreNumberedAndAnsweredLikeItsPayments`.
 The planted bug is `question-and-copy-of-one-site-agree`. The simulator's random runs send no such questions.
+
+## What is left
+
+At the peak, one machine now settles all 170,000 a second. But in three runs the median was 240 to 262 ms, the longest wait 551 to 651 ms, and the loss of two sites cost 1.17 to 1.45 s. We promise 0.24, 0.6 and 1.2 s.
 
 ## Cost
 
