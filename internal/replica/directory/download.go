@@ -48,11 +48,13 @@ type missing struct {
 	needed bool // one is not of the archive
 	rounds int  // the most in which no peer has supplied such a one
 	stale  bool // one of the archive has gone unsupplied since the last save
+
+	expected bool // the peers may well supply one, since they have yet to be asked for it maxFetchRounds times
 }
 
 func sumUpMissing(fetcher *transfer.Fetcher, archived func(storage.Blob) bool) (m missing) {
 	for blob, rounds := range fetcher.Missing {
-		m.any = true
+		m.any, m.expected = true, m.expected || rounds < maxFetchRounds
 		if !archived(blob) {
 			m.needed, m.rounds = true, max(m.rounds, rounds)
 		} else if rounds > 0 {

@@ -107,8 +107,9 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
+// The loan may list blobs of the archive that no replica can supply. The backup's store may have those, and no base is complete without them.
 func (l Lender) Lend(backup string, least uint64) (Loan, error) {
-	if !l.Witness() || l.manifest.filling || l.damaged() {
+	if !l.Witness() || !l.complete() {
 		return Loan{}, ErrNotLending
 	}
 	switch s, held := l.host.RaftState(), l.saver.held; {
