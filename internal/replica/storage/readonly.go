@@ -17,14 +17,18 @@ type ReadOnlyDir struct {
 	path string
 	list func() ([]string, error)
 
+	givenUp givenUp
+
 	mu    sync.Mutex
 	files map[string]frozenFile
 	open  []*os.File
 }
 
-// OpenReadOnly returns a view of a directory. It reads nothing yet.
+// OpenReadOnly returns a view of a directory. It opens no file yet.
 func OpenReadOnly(path string) *ReadOnlyDir {
 	d := &ReadOnlyDir{path: path, files: map[string]frozenFile{}}
+	entries, _ := os.ReadDir(path) // the listing gives any error again
+	d.givenUp.learn(entries)
 	d.list = sync.OnceValues(d.freezeLog)
 	return d
 }
@@ -32,7 +36,7 @@ func OpenReadOnly(path string) *ReadOnlyDir {
 // freezeLog lists the directory, and opens the log from its end. No segment grows once the next has begun, so the view has no gap.
 func (d *ReadOnlyDir) freezeLog() ([]string, error) {
 	entries, err := os.ReadDir(d.path)
-	names := fileNames(entries)
+	names := d.givenUp.fileNames(entries)
 	for _, name := range slices.Backward(names) {
 		if strings.HasSuffix(name, SegmentSuffix) {
 			d.Open(name) // whoever needs it gets the error again
@@ -54,7 +58,7 @@ func (d *ReadOnlyDir) Open(name string) (File, error) {
 	if frozen, found := d.files[name]; found {
 		return frozen, nil
 	}
-	file, err := os.Open(filepath.Join(d.path, name))
+	file, err := os.Open(d.Path(name))
 	if err != nil && isBlob(name) {
 		if standIn, standInErr := os.Open(filepath.Join(d.path, name+standInSuffix)); standInErr == nil {
 			file, err = standIn, nil
@@ -71,6 +75,9 @@ func (d *ReadOnlyDir) Open(name string) (File, error) {
 	d.files[name] = frozenFile{io.NewSectionReader(file, 0, info.Size())}
 	return d.files[name], nil
 }
+
+// Path returns where a file is, which may be a stand-in.
+func (d *ReadOnlyDir) Path(name string) string { return filepath.Join(d.path, d.givenUp.actual(name)) }
 
 // Close lets go of the files.
 func (d *ReadOnlyDir) Close() {
