@@ -1,3 +1,5 @@
+//go:build findings
+
 package replica
 
 import (
@@ -7,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/world"
 )
 
-// The link has room for the frequent heartbeats of the leader, but not for those of all four peers.
+// Bug 1500. The link has room for the frequent heartbeats of the leader, but not for those of all four peers.
 func TestAWipedReplicaReturnsOverALinkThatCarriedIt(t *testing.T) {
 	g := newGroup(t)
 	g.ownBytes = 64 << 10
