@@ -73,3 +73,11 @@ The reader ran the milder 600 again on the fix as it landed, which gave the figu
 Both new tests fail with the old windows. The reader had too few cores to repeat the burst on real processes.
 
 `TestNoStepAmidLossWaitsForItsWindows` shows that cost (K98), and is expected to fail.
+
+Three cures were tried in that model, where 18 of 200 steps wait over a second, and the worst 1.7 s. None was kept: what ignores a lost packet's delay ignores a full router's too.
+
+| rule | late steps of 200 | bursts of 200 that cost a leader |
+|---|---|---|
+| one very late flight no longer marks a path as full | 18 | 0 |
+| that, and a lasting queue must be three times as long | 5 | 6 |
+| each flight counts as having met the least recent queue | 0 | 200 |

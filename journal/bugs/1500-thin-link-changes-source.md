@@ -37,3 +37,19 @@ The outside test still fails: the replica has its checkpoint, but does not vote 
 ## Attack
 
 A second reader's report: "Ran the outside test's control at 500 KB a second: the replica was back in 18 s, from its third source. The rest was only read, and nothing was found."
+
+## A second attempt
+
+It was traced on real processes, with a network namespace for each site and three groups. With almost no payments, heartbeats, probes and their acknowledgements already offer a site 105 to 120 KB a second.
+The fetch's floor adds 128, so the link stays full. Its queue then drops mostly large packets, which are also the padded heartbeats and the handshakes.
+Every group's links stall and are dialled again, and the site is offered 370 to 560 KB a second, up to a quarter of it handshakes.
+
+| build | link, KB a second | offered | the checkpoint came |
+|---|---|---|---|
+| unchanged | 150 | 380 to 480 | not in 120 s |
+| followers send only calm heartbeats over a slow path | 150 | 210 to 480 | not in 120 s |
+| that, a floor of 16 KiB a second, and pieces of 4 KiB | 150 | 150 to 310 | not in 120 s |
+| unchanged | 220 | 430 to 560 | not in 70 s |
+| only calm heartbeats for a replica that has no checkpoint | 220 | 430 to 540 | not in 70 s |
+
+None was kept. The last makes `TestAWipedReplicaReturnsOverALinkThatCarriedIt` pass, which is expected to fail, but the simulator has no TCP. A cure must slow the heartbeats and the dials of all of a site's nodes.

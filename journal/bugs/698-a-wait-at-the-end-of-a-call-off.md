@@ -16,3 +16,5 @@ Unknown. The cluster had three cores, which other work was using too, but the ch
 ```sh
 go run ./independent --plan move --small --rate 100 --duration 2m --seed 207046308
 ```
+
+[Later runs](1684-restarts-amid-moves.md) of that command did not show it.
