@@ -10,14 +10,15 @@ Each had four cores, which builds and other clusters were using too.
 |---|---|
 | `reboots --rate 100 --seed 260013685` (K133) | All kept, at a load of 150. Doubt lasted 10.9 s, and three sound sites took up to 3.9 s. |
 | the same | No verdict: by mistake a second run overwrote its record. |
-| the same | REBOOTS3 |
+| the same | All kept. Doubt lasted 10.8 s, and three sound sites took up to 4.6 s. |
 | `move --small --rate 100 --duration 2m --seed 207046308` (K94) | The status was true. One payment took 2.1 s, under five overlapping faults. |
 | the same | All kept. |
-| the same | MOVE3 |
+| the same | One status was falsely critical, during the call-off and 3 s after the last fault. Payments took up to 2.7 s. |
 | `swaps --rate 300 --seed 460801303` (K134) | Three sound sites took up to 22.8 s, at loads of 95 to 209. No answer was wrong. |
 | the same | Up to 13.7 s, at a load of 71. We interrupted it after ten minutes, so it has no final reads. |
 
-Neither K133's stall nor K94's showed again, but these runs are too few to show that they have gone.
+K133 did not show, but two runs are too few to say that it has gone. Something like K94 showed once in three.
+The cores had had no idle time for the nine seconds before that status, in which a site started its nodes, and leaders were evicted as slow.
 
 ## One wait of 13.4 s
 

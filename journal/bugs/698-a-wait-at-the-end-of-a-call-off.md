@@ -17,4 +17,4 @@ Unknown. The cluster had three cores, which other work was using too, but the ch
 go run ./independent --plan move --small --rate 100 --duration 2m --seed 207046308
 ```
 
-[Later runs](1684-restarts-amid-moves.md) of that command did not show it.
+In one of three [later runs](1684-restarts-amid-moves.md), a status was again falsely critical during the call-off, while the cores had no idle time.
