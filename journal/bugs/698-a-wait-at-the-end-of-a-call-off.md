@@ -16,3 +16,5 @@ Unknown. The cluster had three cores, which other work was using too, but the ch
 ```sh
 go run ./independent --plan move --small --rate 100 --duration 2m --seed 207046308
 ```
+
+In one of three [later runs](1684-restarts-amid-moves.md), a status was again falsely critical during the call-off, while the cores had no idle time.
