@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/restore"
@@ -125,10 +127,14 @@ func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
 	flags.Uint64Var(&o.Base, "base", 0, "the number of the base to start from (default the newest)")
 	flags.StringArrayVar(&o.EndBefore, "end-before", nil, "a damaged run of log or record of the index, before which the store is taken to end")
 	flags.StringVar(&o.FromBuild, "from-build", "", "start from this build, for a restored cluster that was lost before it had a backup")
+	// This allows a second build of one ledger. It is off because a bundle of the first that is kept would found a second cluster on its
+	// date. Use it if the first was built by a clock that was too far ahead to wait for. See journal/bugs/1720-restored-time-is-ahead.md.
+	flags.StringVar(&o.InsteadOf, "instead-of", "", "give your word that all bundles and nodes of this build, which is dated in the future, are destroyed")
 	cmd.MarkFlagsMutuallyExclusive("from-build", "base")
 	cmd.MarkFlagsMutuallyExclusive("from-build", "end-before")
 	return func() (restore.Options, error) {
 		o.Vouched, o.Chosen, o.FromBuild = vouched.Sites, make([]money.ID, len(*chosen)), pastedID(o.FromBuild)
+		o.InsteadOf = pastedID(o.InsteadOf)
 		for i, text := range *chosen {
 			if err := o.Chosen[i].UnmarshalText([]byte(pastedID(text))); err != nil {
 				return o, fmt.Errorf("--choose: %w", err)
@@ -220,6 +226,7 @@ func fetchRestoreCommand() *cobra.Command {
 		Long: `Write the bundles, and bring the cluster file up to date. Move each bundle to its host, keep no copy, and start its nodes.
 From now on this ledger is never built again. Only one bundle ever gets a replica's first checkpoint.
 In any later one that replica is empty, and copies its peers' state.
+The command ends once the cluster can start, which is one admission window after the build.
 
 ` + anchorChoices,
 		Example: "  kestrel restore fetch --from file:///mnt/backup/kestrel --anchors /mnt/anchors/kestrel --host a1.example",
@@ -255,6 +262,10 @@ In any later one that replica is empty, and copies its peers' state.
 			} else if n.Empty {
 				text += ", and is empty, since it has been fetched before"
 			}
+		}
+		if opens := time.Unix(d.Cluster.Map().Topology.LastRestore().Opens, 0); time.Until(opens) > 0 {
+			cmd.PrintErrf("The bundles are written, and you may install them now. The cluster can start at %s, when the old one's payments have all expired. It is safe to interrupt this wait.\n", opens.UTC().Format(time.RFC3339))
+			sleep.For(cmd.Context(), time.Until(opens))
 		}
 		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. A group starts once four sites run, or after a day all five.%s", build, text)
 	})

@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +56,9 @@ func TestTheRestoresCommandsWorkAfterARotationOfTheAuthority(t *testing.T) {
 	} {
 		root, said := cli.Root(), new(bytes.Buffer)
 		root.SetOut(said)
-		root.SetErr(said)
+		ctx, interrupt := context.WithCancel(ctx)
+		defer interrupt()
+		root.SetErr(impatient{said, interrupt})
 		root.SilenceUsage = true
 		args := strings.Fields(step[0])
 		for i := range args {
@@ -76,4 +80,17 @@ func TestTheRestoresCommandsWorkAfterARotationOfTheAuthority(t *testing.T) {
 			t.Errorf("%s cannot start under the new authority alone: %v, %v", node, credentialErr, mapErr)
 		}
 	}
+}
+
+// An impatient operator interrupts a command that says it is safe to.
+type impatient struct {
+	io.Writer
+	interrupt func()
+}
+
+func (o impatient) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("safe to interrupt")) {
+		o.interrupt()
+	}
+	return o.Writer.Write(line)
 }

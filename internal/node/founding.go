@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -13,6 +16,20 @@ const (
 	// usableFor is how long any bundles may found a group at all.
 	usableFor = 30 * 24 * time.Hour
 )
+
+// awaitOpening waits until a restored coordinator's time is no longer ahead of its host's. That time can never go back, and deadlines
+// pass by it. A group needs three founders, so neither the clock that built it nor two hosts' clocks can put it ahead.
+func (n *node) awaitOpening(ctx context.Context) error {
+	opens := time.Unix(n.restore.Opens, 0)
+	if n.Self.Role != protocol.Coordinator || time.Until(opens) <= 0 {
+		return nil
+	}
+	n.Log.Warn("this restored coordinator waits until its host's clock has reached the new cluster's time", "until", opens.UTC(),
+		"remedy", "if that is over an admission window away, check this host's clock. If it is right, the build's was ahead: see docs/restore.md")
+	for time.Until(opens) > 0 && sleep.For(ctx, timing.Repeat) { // the clock may be set meanwhile
+	}
+	return ctx.Err()
+}
 
 // consentsNeeded returns how many peers must let this replica be founded from its first bundle, unless three of them vote. It logs what it will wait for.
 func (n *node) consentsNeeded() int {

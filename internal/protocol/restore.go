@@ -10,6 +10,8 @@ type Restore struct {
 	Version uint64 `json:"version"`
 	// Time is the Unix second at which its coordinators' time began. It is zero if an earlier release built it.
 	Time int64 `json:"time,omitzero" level:"2"`
+	// Opens is the Unix second that a host's own clock must reach before it founds a coordinator. It is Time, less any lead that wrong clocks gave the old cluster.
+	Opens int64 `json:"opens,omitzero" level:"2"`
 	// Lost has the expiry of every payment that may have been lost. It is empty if none was.
 	Lost Span `json:"lost,omitzero"`
 }

@@ -37,6 +37,9 @@ type build struct {
 	Map     []byte                         `json:"map"` // signed, and naming the hash of the rest
 }
 
+// isAhead reports whether it was built by a clock that was ahead of this one.
+func (b *build) isAhead() bool { return time.Until(b.At) > clockSlack }
+
 func (b *build) asSource(r backup.Reader) *backup.Source {
 	s := &backup.Source{Newest: backup.Record{Number: b.Number}}
 	for _, group := range slices.SortedFunc(maps.Keys(b.Groups), backup.Group.Compare) {
@@ -106,7 +109,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err != nil {
 		return Built{}, err
 	}
-	listed, err := d.listed(ctx, p.replaces)
+	listed, err := d.listed(ctx, p.supersedes())
 	if err != nil {
 		return Built{}, err
 	}
@@ -141,8 +144,8 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if now, err := d.Store.Newest(ctx); err == nil && !maps.Equal(now.Logs, before.Logs) {
 		return Built{}, errors.New("the backup has stored more of the logs meanwhile, so part of the old cluster still runs: stop it, and retire its nodes")
 	}
-	l := listing{Build: fmt.Sprintf("%x", sha256.Sum256(encode(b))), Replaces: p.replaces, Version: b.Version}
-	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Time: p.LogTime, Lost: p.Span})
+	l := listing{Build: fmt.Sprintf("%x", sha256.Sum256(encode(b))), Replaces: p.supersedes(), Version: b.Version}
+	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Time: p.LogTime, Opens: p.Opens, Lost: p.Span})
 	if err := errors.Join(first.Check(), keys.SignFirst(d.Cluster, first)); err != nil {
 		return Built{}, err
 	}

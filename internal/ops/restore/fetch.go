@@ -86,7 +86,7 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 		return "", nil, err
 	}
 	if fate != fetched { // after which it cannot be replaced, though another host's files may have been pruned
-		if time.Until(f.At) > clockSlack {
+		if f.isAhead() {
 			return "", nil, fmt.Errorf("the build is dated %s, and this machine's clock says only %s. Set it right. If it is right, build again, or the new cluster's time would be ahead",
 				instant(f.At.Unix()), instant(time.Now().Unix()))
 		}

@@ -33,7 +33,9 @@ type Input struct {
 	Keys     *coinkey.Keys
 	Minted   uint64 // in genesis
 	// Audit is the number of the one whose cut is the start. It is 0 if the checkpoints are the first of a build.
-	Audit  uint64
+	Audit uint64
+	// Opened is then the [Report.Opens] of that build, if it has one.
+	Opened int64
 	Logs   []*Log // coordinators first, and then by number
 	Claims []ClaimFile
 	// Chosen are the claims that beat their rivals, and the claimed orders that the issuer's books have.
@@ -134,7 +136,8 @@ func (w *Ledger) Work(ctx context.Context) error {
 				w.Now.UTC().Format(time.RFC3339), time.Unix(reached, 0).UTC().Format(time.RFC3339))
 		}
 		if w.Audit == 0 { // the lead is an earlier build's, on which the hosts have gained since
-			h.end.lead = max(h.end.lead-max(now-h.log.StoredAt.Unix(), 0)/timing.CatchUpFactor, 0)
+			started := max(h.log.StoredAt.Unix(), w.Opened) // at the earliest
+			h.end.lead = max(h.end.lead-(started-h.log.StoredAt.Unix())-max(now-started, 0)/timing.CatchUpFactor, 0)
 		}
 		h.Learn(w.placement.Handovers)
 		w.Report.LogTime = max(w.Report.LogTime, max(now+h.end.lead, h.end.time)+w.Machines.Limits.WindowSeconds+1)
@@ -142,6 +145,7 @@ func (w *Ledger) Work(ctx context.Context) error {
 			w.admitted[tag] = true
 		}
 	}
+	w.Report.Opens = w.opening()
 	claims, err := w.readClaims(ctx)
 	if err != nil {
 		return err
@@ -152,6 +156,16 @@ func (w *Ledger) Work(ctx context.Context) error {
 	}
 	w.describe(claims)
 	return w.balance()
+}
+
+// opening returns when the hosts' clocks reach the new time. If the old cluster's was over a window ahead,
+// which wrong clocks can make years, the new one keeps that lead.
+func (w *Ledger) opening() int64 {
+	window := w.Machines.Limits.WindowSeconds + 1
+	if unled := max(w.Now.Unix(), w.Opened) + window; w.Report.LogTime > unled+window {
+		return unled
+	}
+	return w.Report.LogTime
 }
 
 // home returns a coordinator group, which has no log until it is given one.

@@ -121,6 +121,9 @@ func (p *planning) compareClocks(byTheOperator time.Time) error {
 		}
 		return nil
 	}
+	if p.InsteadOf != "" {
+		return errors.New("if this machine's clock is behind, the other build may have run: add --now with the time by another clock")
+	}
 	latest := map[string]int64{}
 	note := func(witness string, at int64) {
 		if at > latest[witness] {

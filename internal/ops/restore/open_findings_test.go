@@ -12,11 +12,12 @@ import (
 
 // Each of these shows a loss that docs/known-issues.md lists, and so fails.
 
-func TestAClockThatIsAheadDoesNotSetARestoredClustersTime(t *testing.T) {
+func TestAClockThatIsBehindCallsNoLostPaymentExpired(t *testing.T) {
 	s := newStory(t).audit()
-	s.Now = s.Now.AddDate(1, 0, 0)
-	if ledger, refused := s.work(); refused == nil && time.Until(time.Unix(ledger.Report.LogTime, 0)) > time.Hour {
-		t.Errorf("the new cluster's clock starts at %v", time.Unix(ledger.Report.LogTime, 0))
+	s.time = s.Now.Add(time.Hour).Unix() // the true time at which the cluster stopped
+	p := s.transfer(1, s.coinAt(0))      // which was confirmed after the backup's end, and which nobody claims
+	if r := s.restore(); !r.Span.Has(p.Expiry) {
+		t.Errorf("payment %s is called expired, since the lost span is %v", p.id, r.Span)
 	}
 }
 
@@ -57,13 +58,6 @@ func TestARetiredAuthorityAddsNothingToAStoreThatStoppedUnderIt(t *testing.T) {
 	d.ship() // with the old credential
 	if plan, err := d.Plan(t.Context(), allDestroyed); err == nil && plan.Redone > 0 {
 		t.Error("the forged payment is redone")
-	}
-}
-
-func TestNoDeadlinePassesEarlyAfterARestore(t *testing.T) {
-	s := newStory(t).audit()
-	if early := s.restore().LogTime - s.Now.Unix(); early > 0 {
-		t.Errorf("a cluster that starts at once ends the time to capture %d s early", early)
 	}
 }
 

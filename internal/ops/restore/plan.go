@@ -44,6 +44,8 @@ type Options struct {
 	EndBefore []string // damaged objects; see [backup.Reader.OpenSource]
 	// FromBuild takes a build that was fetched in the place of a base, for a restored cluster that never had a backup.
 	FromBuild string
+	// InsteadOf is a build that was fetched, but is dated ahead, and whose bundles are all destroyed by the operator's word.
+	InsteadOf string
 
 	Records    string // a directory with those of retired nodes, if any
 	Destroyed  Nodes
@@ -98,7 +100,7 @@ func (d *Desk) Plan(ctx context.Context, o Options) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	if _, err := d.listed(ctx, p.replaces); errors.Is(err, ErrRestored) {
+	if _, err := d.listed(ctx, p.supersedes()); errors.Is(err, ErrRestored) {
 		p.Notes = append(p.Notes, err.Error())
 	} else if err != nil {
 		return Plan{}, err
@@ -146,7 +148,7 @@ func (d *Desk) gather(ctx context.Context, o Options) (*planning, error) {
 	}
 	p := &planning{Desk: d, Options: o}
 	p.input = Input{Machines: backup.MachinesOf(d.Cluster, keys), Keys: keys, Minted: d.Cluster.Genesis.Minted, Chosen: o.Chosen, Now: time.Now()}
-	for _, step := range []func(context.Context) error{p.openSource, p.openRecords, p.openLogs, p.openClaims} {
+	for _, step := range []func(context.Context) error{p.openSource, p.checkInsteadOf, p.openRecords, p.openLogs, p.openClaims} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -160,6 +162,9 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 		b, err := p.readBuild(ctx, func(l listing) bool { return l.Build == p.FromBuild && l.fate == fetched })
 		if err != nil {
 			return err
+		} else if b.isAhead() {
+			return fmt.Errorf("that build is dated %s, and this machine's clock says only %s. Set it right. If it is right, give --instead-of in the place of --from-build, as docs/restore.md says",
+				instant(b.At.Unix()), instant(p.input.Now.Unix()))
 		}
 		p.source, p.replaces, signed = b.asSource(p.Store), p.FromBuild, b.Map
 	} else {
@@ -178,7 +183,36 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 	if _, earlier := p.presentNotary().DecodeCopy(signed, nil); earlier != nil {
 		p.signers = p.signers.WithRetired()
 	}
+	if err == nil && p.FromBuild != "" {
+		p.input.Opened = p.newest.Topology.LastRestore().Opens
+	}
 	return err
+}
+
+// supersedes returns the build whose cluster the new one takes the place of. The registers allow that only once.
+func (p *planning) supersedes() string { return cmp.Or(p.InsteadOf, p.replaces) }
+
+// checkInsteadOf lets a ledger be built a second time only in the place of a build whose coordinators are still waiting for its date, and so have settled nothing.
+func (p *planning) checkInsteadOf(ctx context.Context) error {
+	if p.InsteadOf == "" {
+		return nil
+	}
+	b, err := p.readBuild(ctx, func(l listing) bool { return l.Build == p.InsteadOf && l.fate == fetched })
+	if err != nil {
+		return err
+	}
+	first, err := p.notary().DecodeCopy(b.Map, nil)
+	if err != nil {
+		return err
+	}
+	before := protocol.Topology{Restores: first.Topology.Restores[:len(first.Topology.Restores)-1]}
+	switch {
+	case before.LastRestore().Build != p.replaces:
+		return fmt.Errorf("build %s is of another ledger: give the flags that it was built with", p.InsteadOf)
+	case !b.isAhead() || first.Topology.LastRestore().Opens == 0:
+		return fmt.Errorf("build %s, of %s, may have settled payments, so no other can take its place: restore from its own backup, or with --from-build", p.InsteadOf, instant(b.At.Unix()))
+	}
+	return nil
 }
 
 // filesIn lists those of a directory and of the directories in it, but for hidden ones, which are drafts or a desktop's own.

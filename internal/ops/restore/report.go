@@ -28,6 +28,8 @@ type Report struct {
 	// Span has the expiries of all payments that may be lost, known or not. It is empty if none is.
 	Span    protocol.Span `json:"span"`
 	LogTime int64         `json:"log_time"` // that the new cluster starts at
+	// Opens is when it may start, by the hosts' clocks.
+	Opens int64 `json:"opens"`
 	// ClaimsSince is the Unix time from which claims are needed, if Span is not empty.
 	ClaimsSince int64 `json:"claims_since"`
 
