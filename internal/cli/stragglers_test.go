@@ -70,3 +70,14 @@ func TestANodeWhoseJobWasCalledOffLeavesItsPortsAlone(t *testing.T) {
 	defer successor.Close()
 	c.run(fmt.Sprintf("node --name %s --generation %d", node, job.Number))
 }
+
+func TestADrainEndsThoughNoReplicaOfTheMapReachesTheCoordinatorsLeader(t *testing.T) {
+	c := startTwoShards(t)
+	var leaders []health.Report
+	c.await("the coordinator's leader has no reason to move", func() bool {
+		leaders = slices.DeleteFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Node.Role != protocol.Coordinator || !r.Leads() })
+		return len(leaders) == 1 && leaders[0].Node.Site == c.Config.Ranking(leaders[0].Node)[0]
+	})
+	defer c.WAN.Cut(wan.Nodes(leaders[0].Node), wan.Nodes(c.Config.NodesOf(protocol.Map)...))()
+	c.check(c.Change(c.ctx, "drain-shard", "1"))
+}

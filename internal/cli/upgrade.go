@@ -156,7 +156,7 @@ func adviseUpgrade(u clustermap.Upgrade) string {
 }
 
 func adviseBackups(u clustermap.Upgrade) string {
-	return fmt.Sprintf("These backups would stop at level %d, so restart them with this program first: %s.", u.Target.Levels.Newest, strings.Join(u.OldBackups, ", "))
+	return fmt.Sprintf("These backups would stop at level %d, or are silent, so restart them with this program first: %s. If one has ended for good, revoke its credential.", u.Target.Levels.Newest, strings.Join(u.OldBackups, ", "))
 }
 
 func adviseWait(site, lack string, needed bool) string {
@@ -222,7 +222,7 @@ It is refused unless every node says that it works at that level, or is at a sit
 			return out.print(result, "Nothing was changed: the cluster is already at level %d, which is this program's own.", u.Level)
 		}
 		if len(u.OldBackups) > 0 {
-			return errors.New("nothing was changed. " + adviseBackups(u) + " If one has ended for good, revoke its credential")
+			return errors.New("nothing was changed. " + adviseBackups(u))
 		}
 		if u.Level+1 < release.Newest { // the map would refuse only the last step, when the others can no longer be undone
 			if err := checkAllWorkAt(release.Newest, u, without); err != nil {

@@ -66,7 +66,7 @@ func (m *Map) Hidden(reports []health.Report) (nodes []protocol.Node) {
 		answered[r.Node] = true
 	}
 	for _, job := range m.AtWork() {
-		shifts := job.Step == Spreading || job.Step == Draining
+		shifts := job.shiftsRanges()
 		needed := job.Nodes
 		if shifts {
 			needed = slices.Concat(needed, m.Topology.Nodes(protocol.Coordinator))
@@ -83,4 +83,13 @@ func (m *Map) Hidden(reports []health.Report) (nodes []protocol.Node) {
 		}
 	}
 	return nodes
+}
+
+func (j *Job) shiftsRanges() bool { return j.Step == Spreading || j.Step == Draining }
+
+// AwaitsLeaderOf reports whether some job can end only on the word of the leader of a replica's group.
+func (m *Map) AwaitsLeaderOf(replica protocol.Node) bool {
+	return slices.ContainsFunc(m.AtWork(), func(job *Job) bool {
+		return job.shiftsRanges() && (replica.Role == protocol.Coordinator || slices.Contains(job.Nodes, replica))
+	})
 }

@@ -20,16 +20,16 @@ func TestNoSiteRestartsJustAfterAnother(t *testing.T) {
 	}
 }
 
-// Bug 593.
+// Bugs 593 and 1723.
 func TestAnUpgradeNamesTheBackupsThatItWouldStop(t *testing.T) {
 	r, next := newRig(t), newProgram
 	next.Levels.Newest++
 	reports := r.reports()
 	for i := range reports {
 		reports[i].Program = next
-		reports[i].Backups = []health.Backup{{Name: "old", Serial: "a", Program: newProgram}, {Name: "upgraded", Serial: "b", Program: next}, {Name: "ended", Serial: "c"}}
+		reports[i].Backups = []health.Backup{{Name: "old", Serial: "a", Program: newProgram}, {Name: "upgraded", Serial: "b", Program: next}, {Name: "silent", Serial: "c"}}
 	}
-	if u := r.PlanUpgrade(next, 0, reports); len(u.OldBackups) != 1 || u.OldBackups[0] != "old" {
+	if u := r.PlanUpgrade(next, 0, reports); len(u.OldBackups) != 2 || u.OldBackups[0] != "old" || u.OldBackups[1] != "silent" {
 		t.Errorf("it names %v", u.OldBackups)
 	}
 }

@@ -78,7 +78,7 @@ type Upgrade struct {
 	Site string `json:"site,omitempty"`
 	// Needed says that the site is sound and is next, but that payments would stop without it.
 	Needed bool `json:"-"`
-	// OldBackups names those that run a program which would stop at the target's level.
+	// OldBackups names those that run a program which would stop at the target's level, or whose program is not known.
 	OldBackups []string `json:"old_backups,omitempty"`
 }
 
@@ -98,7 +98,7 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 		u.Next = RaiseLevel
 	}
 	for _, b := range m.Diagnose(reports).Backups {
-		if b.Program.Release != "" && !b.Program.WorksAt(target.Levels.Newest) { // it is not known of one that has been silent since the restarts
+		if u.Level < target.Levels.Newest && !b.Program.WorksAt(target.Levels.Newest) {
 			u.OldBackups = append(u.OldBackups, b.Name)
 		}
 	}

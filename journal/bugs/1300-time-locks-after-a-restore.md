@@ -1,6 +1,6 @@
 # 1300. Time locks open early after a restore
 
-Partly mended. 2027-01-09. It is K23, from a review.
+Mended. 2027-01-09. It is K23, from a review.
 
 ## How it showed
 
@@ -20,8 +20,7 @@ A reservation that is made during the lead has that lead in its deadline, so it 
 
 ## What is left
 
-A deadline still passes early, by the lead (`TestNoDeadlinePassesEarlyAfterARestore`). For one within a window of the build that is forced: its capture has an expiry that the old cluster could have admitted, and no such payment may settle.
-For later ones, the cluster's time could stand still until the hosts reach it. That was not built: wallets work out an earlier lead from the time's running at nine tenths, and would call timely payments late.
+Deadlines still passed early, by the lead, until [bug 1720](1720-restored-time-is-ahead.md) removed that.
 
 A deadline that passes in an outage is no bug. "Expired" is final, and goes by three sites' clocks.
 

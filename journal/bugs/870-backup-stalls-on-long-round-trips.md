@@ -16,7 +16,7 @@ They get time for the longest round trip over which payments go on. The test is 
 
 ## Cost
 
-A site that comes back is noticed up to 2 s later. A base that is killed still starts afresh.
+A site that comes back is noticed up to 2 s later. A base that is killed is [bug 1721](1721-interrupted-base-never-ends.md).
 
 ## The attack on the fix
 

@@ -23,7 +23,7 @@ At first it did so only on the word of the hidden node's peers, and so never if 
 |---|---|---|
 | starting | a new node is not ready, at a site that is heard. From level 2, a job that has got no further for ten seconds does without two sites from which no node reports (`TestAJobStartsWithoutTheNodesOfLostSitesOnly`). | Call it off. |
 | copying, joining | the group cannot spare the replica (C2), or the new host fails | Call it off. |
-| spreading, draining | a group's leader settles payments, and its admin port is closed to all five replicas of the map | Restart that node, which the status names. |
+| spreading, draining | a group's leader settles payments, and its admin port is closed to all five replicas of the map | It now [makes way](1722-job-waits-for-a-hidden-leader.md). |
 | draining | the shard has no majority. Nothing else can show that it is empty (C3), which is also why `add-shard` cannot be called off then. | Bring it back. |
 
 ## Tests

@@ -22,7 +22,7 @@ A provider's false claim holds the build up until its file is replaced or taken 
 ## What is left
 
 If too few other clocks [contradict it](1462-build-does-not-use-all-its-evidence.md):
-A clock that is ahead still becomes the new cluster's, as `TestAClockThatIsAheadDoesNotSetARestoredClustersTime` shows. One that is behind goes unnoticed if nobody claims a later payment, and those are then called expired, and not lost.
+A clock that is ahead is [outvoted by the new hosts](1720-restored-time-is-ahead.md). One that is behind goes unnoticed if nobody claims a later payment, and those are then called expired, and not lost.
 
 ## Attack
 

@@ -63,6 +63,8 @@ type heardBackup struct {
 	Place  string `json:"place,omitempty"` // where it last had a store that was not empty
 	// Reissued says that the serial is not the one under which it was first heard or awaited.
 	Reissued bool `json:"reissued,omitempty"`
+	// Program is the one that it last ran, which an upgrade must know though the backup has stopped.
+	Program health.Program `json:"program,omitzero"`
 
 	status      BackupStatus
 	at          time.Time
@@ -146,7 +148,7 @@ func (h *backupsHeard) addTo(report health.Report) health.Report {
 			troubles = append(troubles, "two backups use this credential, so neither can be watched: issue another")
 		}
 		report.Backups = append(report.Backups, health.Backup{
-			Name: b.Name, Serial: b.Serial, SilentMS: time.Since(b.at).Milliseconds(), BehindMS: b.status.BehindMS, BaseAt: b.status.BaseAt, Troubles: troubles, Program: b.status.Program,
+			Name: b.Name, Serial: b.Serial, SilentMS: time.Since(b.at).Milliseconds(), BehindMS: b.status.BehindMS, BaseAt: b.status.BaseAt, Troubles: troubles, Program: b.Program,
 		})
 	}
 	return report
@@ -199,11 +201,11 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 		}
 		b.formerStore = b.status.Store
 	}
-	b.saved = b.saved && b.Store == status.Store
+	b.saved = b.saved && b.Store == status.Store && b.Program == status.Program
 	if !status.Empty && b.Place != status.Place {
 		b.Place, b.saved = status.Place, false
 	}
-	b.Store, b.status, b.at = status.Store, status, time.Now()
+	b.Store, b.Program, b.status, b.at = status.Store, status.Program, status, time.Now()
 	return b, b.saved, nil
 }
 

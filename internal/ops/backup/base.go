@@ -44,6 +44,9 @@ func (s *shipper) takeBases(ctx context.Context) {
 		}
 	}
 	files := newCopier(s, last)
+	if err := files.resume(ctx); err != nil && ctx.Err() == nil {
+		s.Log.Warn("what an interrupted base had copied cannot be read, so it is copied again", "error", err)
+	}
 	var triedAt time.Time
 	for failures, restarts := 0, 0; sleep.For(ctx, pollInterval); {
 		s.locked(func() {
@@ -68,6 +71,7 @@ func (s *shipper) takeBases(ctx context.Context) {
 		case err == nil:
 			last, files, failures = base, newCopier(s, base), 0
 			s.troubles.end(baseFails)
+			s.dropCopied(ctx)
 		case errors.Is(err, errChanged) || ctx.Err() != nil:
 		default:
 			if failures++; failures > 1 { // one may well meet an election

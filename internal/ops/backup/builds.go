@@ -18,37 +18,47 @@ const (
 // usedByBuilds returns the names of the objects that the listed builds use. A build shares files with its base, which need not be the newest.
 // Whatever only a damaged object leads to is left out, since no fetch could find it either.
 func (r Reader) usedByBuilds(ctx context.Context) (map[string]bool, error) {
-	listings, err := r.Store.List(ctx, BuildsFolder)
+	listings, err := r.listings(ctx)
 	if err != nil {
 		return nil, err
 	}
 	used := map[string]bool{}
 	for _, name := range listings {
-		if strings.HasSuffix(name, BuildSuffix) {
-			if err := r.addBuild(ctx, name, used); err != nil && !isDamage(err) {
-				return nil, err
-			}
+		if err := r.addBuild(ctx, name, used); err != nil && !isDamage(err) {
+			return nil, err
 		}
 	}
 	return used, nil
 }
 
-func (r Reader) addBuild(ctx context.Context, name string, used map[string]bool) error {
+// listings returns the names of those of the builds, oldest first.
+func (r Reader) listings(ctx context.Context) ([]string, error) {
+	names, err := r.Store.List(ctx, BuildsFolder)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, BuildSuffix) }), err
+}
+
+// build returns the object that a listing names, and the files of all its groups.
+func (r Reader) build(ctx context.Context, name string) (Ref, []File, error) {
 	var listing struct{ Object Ref }
 	var build struct{ Groups map[Group][]File }
 	text, err := r.get(ctx, name)
 	if err != nil {
-		return err
+		return Ref{}, nil, err
 	} else if json.Unmarshal(text, &listing) != nil {
-		return fmt.Errorf("%s cannot be parsed: put back a copy of it", name)
+		return Ref{}, nil, fmt.Errorf("%s cannot be parsed: put back a copy of it", name)
 	}
-	used[listing.Object.String()] = true
-	if text, err = r.object(ctx, listing.Object); err != nil {
-		return err
-	} else if err := json.Unmarshal(text, &build); err != nil {
+	if text, err = r.object(ctx, listing.Object); err == nil {
+		err = json.Unmarshal(text, &build)
+	}
+	return listing.Object, slices.Concat(slices.Collect(maps.Values(build.Groups))...), err
+}
+
+func (r Reader) addBuild(ctx context.Context, name string, used map[string]bool) error {
+	object, files, err := r.build(ctx, name)
+	if used[object.String()] = true; err != nil {
 		return err
 	}
-	files := slices.Concat(slices.Collect(maps.Values(build.Groups))...)
 	for _, file := range files {
 		used[file.Pieces.String()] = true
 	}

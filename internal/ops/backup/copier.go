@@ -112,17 +112,23 @@ func (c *copier) copyFile(ctx context.Context, h admin.Host, key groupFile, numb
 		}
 		found = err == nil
 	}
-	if found && !stored.sites.Has(h.Site) && stored.sites.Len() < 2 {
+	if found && (stored.sites.Has(h.Site) || stored.sites.Len() >= 2) {
+		return stored.pieces, nil
+	}
+	if found {
 		sums, err := c.askSums(ctx, h, key.blob)
 		if err != nil {
 			return Ref{}, err
 		}
 		found = sha256.Sum256(sums) == stored.pieces.Sum
 	}
-	if found {
-		return stored.pieces, nil
+	if !found {
+		var err error
+		if stored.pieces, err = c.fetchFile(ctx, h, key.blob, number); err != nil {
+			return Ref{}, err
+		}
 	}
-	return c.fetchFile(ctx, h, key.blob, number)
+	return stored.pieces, c.noteCopied(ctx, number, copiedFile{key.group, h.Site, File{key.blob, stored.pieces}})
 }
 
 // pace waits until so many bytes may be copied or read back.

@@ -52,6 +52,7 @@ const (
 	indexFolder   = store.IndexFolder
 	objectsFolder = "objects"
 	prunedFolder  = "pruned"
+	copiedFolder  = "copied"
 	numberDigits  = 12
 )
 

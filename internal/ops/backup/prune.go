@@ -40,7 +40,7 @@ func Prune(ctx context.Context, r Reader, credential *pki.Credential, before tim
 	var needless []string
 	missing := maps.Clone(needed)
 	// Work that the index has yet to list has a number after the newest base's.
-	for folder, limit := range map[string]uint64{objectsFolder: newest.Base.Number, indexFolder: first, prunedFolder: first} {
+	for folder, limit := range map[string]uint64{objectsFolder: newest.Base.Number, copiedFolder: newest.Base.Number + 1, indexFolder: first, prunedFolder: first} {
 		names, err := r.Store.List(ctx, folder)
 		if err != nil {
 			return Pruned{}, err

@@ -317,5 +317,5 @@ func hostOf(g Group, site protocol.Site) admin.Host { return admin.Host{Node: g.
 
 // shipper returns one that does nothing by itself.
 func (r *rig) shipper() *shipper {
-	return &shipper{Config: Config{Nodes: r, Store: r.store}, reader: r.reader(), limiter: rate.NewLimiter(rate.Inf, 0)}
+	return &shipper{Config: Config{Credential: r.credential, Nodes: r, Store: r.store}, reader: r.reader(), limiter: rate.NewLimiter(rate.Inf, 0)}
 }

@@ -140,6 +140,9 @@ func (s *shipper) locked(do func()) {
 func (s *shipper) persist(ctx context.Context, write func() error) error {
 	for {
 		err := write()
+		if errors.Is(err, store.ErrKeysExpired) { // its unit starts it again, and reads the keys afresh
+			s.fail(err)
+		}
 		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
 			return err
 		}

@@ -54,6 +54,9 @@ func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Key
 		return v.Verified, err
 	}
 	histories, err := v.checkBases(ctx, records, base)
+	if err == nil {
+		err = v.checkLastBuild(ctx)
+	}
 	if err != nil {
 		return v.Verified, errors.Join(append(v.Problems, err)...)
 	}
@@ -232,6 +235,19 @@ func (v *verifier) checkBases(ctx context.Context, records []Record, wanted uint
 		}
 	}
 	return histories, nil
+}
+
+// checkLastBuild reads the build that has taken the place of all the others.
+func (v *verifier) checkLastBuild(ctx context.Context) error {
+	listings, err := v.listings(ctx)
+	if err != nil || len(listings) == 0 {
+		return err
+	}
+	_, files, err := v.build(ctx, listings[len(listings)-1])
+	if v.Objects++; err != nil {
+		return v.note(err)
+	}
+	return v.checkFiles(ctx, files)
 }
 
 func (v *verifier) checkFiles(ctx context.Context, files []File) error {

@@ -330,6 +330,9 @@ func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 			}
 		}
 	}
+	if err := u.giveArchive(node, owner); err != nil {
+		return err
+	}
 	blobs, _ := fs.Glob(os.DirFS(filepath.Join(u.from, home)), bundledBlobs) // the pattern is good
 	for _, name := range append(blobs, bundledNodeFiles...) {
 		if !node.takes(name) {
@@ -340,6 +343,30 @@ func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 		}
 	}
 	return nil
+}
+
+// giveArchive gives a new coordinator the folder that `kestrel restore fetch --archive` has filled for it, if that is here.
+func (u *Unpacking) giveArchive(node BundledNode, owner Owner) error {
+	if !node.New || !exists(filepath.Join(u.from, "nodes", node.Dir, archiveName)) {
+		return nil
+	}
+	bundle, err := Load(filepath.Join(u.from, FileName))
+	if err != nil {
+		return err
+	}
+	bundle.RunAs(node.Node, node.generation)
+	path, err := bundle.ArchiveFolder(node.Node)
+	if info, absent := os.Lstat(path); err != nil || absent != nil || !info.IsDir() {
+		return err
+	}
+	archive, err := os.OpenRoot(filepath.Dir(path)) // so that no link leads out of it
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	return fs.WalkDir(archive.FS(), filepath.Base(path), func(name string, _ fs.DirEntry, err error) error {
+		return cmp.Or(err, archive.Lchown(name, owner.User, owner.Group))
+	})
 }
 
 func (n BundledNode) takes(file string) bool {

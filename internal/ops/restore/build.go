@@ -222,6 +222,7 @@ func (p *planning) place(first *clustermap.Map, nodes []protocol.Node, terms Ter
 func (p *planning) addHomes(first *clustermap.Map, homes int) error {
 	t := &first.Topology
 	for len(t.Coordinators) < homes {
+		p.note("coordinator-%d was being added, and is in service in the new cluster: do not repeat that job.", len(t.Coordinators))
 		t.Coordinators = append(t.Coordinators, uint16(len(t.Coordinators)))
 	}
 	t.Goal.Coordinators = len(t.Coordinators)

@@ -82,7 +82,7 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 		return "", nil, err
 	}
 	var fate string
-	if f.build, err = d.readBuild(ctx, func(l listing) bool { fate = l.fate; return true }); err != nil {
+	if f.build, err = d.readBuild(ctx, func(l listing) bool { f.name, fate = l.Build, l.fate; return true }); err != nil {
 		return "", nil, err
 	}
 	if fate != fetched { // after which it cannot be replaced, though another host's files may have been pruned
@@ -95,11 +95,13 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 		}
 	}
 	first, err := d.presentNotary().DecodeCopy(f.Map, nil) // as the nodes will
-	if err != nil {
+	if err != nil && fate == fetched {
+		return "", nil, fmt.Errorf("no node could read the build's map (%w), as after a change of the authority. If the restored cluster runs, bring the host in with `kestrel change replace-site`. "+
+			"If not, destroy its bundles and nodes, and build again with --from-build %s", err, f.name)
+	} else if err != nil {
 		return "", nil, fmt.Errorf("no node could read the build's map (%w): if the authority has been replaced since it was built, build again", err)
 	}
 	c.Adopt(first)
-	f.name = first.Topology.LastRestore().Build
 	if nodes, err = f.startDrafts(ctx); err != nil {
 		return "", nil, err
 	}

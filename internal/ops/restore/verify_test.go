@@ -2,6 +2,9 @@ package restore_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"kestrel.example/kestrel/internal/ops/backup"
@@ -38,4 +41,21 @@ func TestARetiredAuthorityAddsNothingToAStoreThatHasLeftIt(t *testing.T) {
 	d.ship() // with the old credential
 	wantError[backup.Verified](t, "under a retired authority")(d.verify())
 	wantError[restore.Plan](t, "under a retired authority")(d.Plan(t.Context(), allDestroyed))
+}
+
+func TestVerifyNamesEveryDamagedObjectOfABuild(t *testing.T) {
+	d, ctx := newDesk(t).base(), t.Context()
+	before := must(d.Store.Store.List(ctx, "objects"))
+	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.verify())
+	for _, name := range must(d.Store.Store.List(ctx, "objects")) {
+		if slices.Contains(before, name) {
+			continue
+		}
+		path := filepath.Join(d.dir, "backup", name)
+		sound := must(os.ReadFile(path))
+		check(os.WriteFile(path, append([]byte{0}, sound...), 0o600))
+		wantError[backup.Verified](t, name)(d.verify())
+		check(os.WriteFile(path, sound, 0o600))
+	}
 }

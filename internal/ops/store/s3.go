@@ -25,6 +25,9 @@ type S3Options struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 }
 
+// ErrKeysExpired is final for a process, which can read its environment only once.
+var ErrKeysExpired = errors.New("AWS_SESSION_TOKEN has expired, so run this again with new keys")
+
 type s3 struct {
 	client         *minio.Client
 	bucket, prefix string
@@ -81,6 +84,8 @@ func (s s3) explain(name string, err error) error {
 		err = fs.ErrNotExist
 	case said.Code == minio.PreconditionFailed:
 		err = fs.ErrExist
+	case said.Code == "ExpiredToken":
+		err = fmt.Errorf("%w: %w", ErrKeysExpired, err)
 	case said.StatusCode == http.StatusInsufficientStorage, strings.HasSuffix(said.Code, "QuotaExceeded"):
 		err = fmt.Errorf("%w: %w", syscall.ENOSPC, err)
 	}
