@@ -33,6 +33,10 @@ func TestAClusterThatTheSecondReleaseUpgradedOpensWholeAndIsFinalised(t *testing
 	wantWhole(ctx, t, c)
 	kestrel := todays(t, dir)
 	kestrel.run("upgrade", "status", "--wait")
+	if _, err := kestrel.try("", "upgrade", "finalise"); !strings.Contains(fmt.Sprint(err), "revoke its credential") {
+		t.Errorf("beside a backup of unknown release, finalise gives %v", err)
+	}
+	kestrel.run("credential", "revoke", "--serial", "ca5d5a9077fe082540a4e480940aeed6044d42")
 	kestrel.run("upgrade", "finalise")
 	kestrel.issue("mint", "3")
 	kestrel.wantAudit(minted+readRecord(t, dir).MintedLater+5+3, redeemed+2)
