@@ -22,12 +22,12 @@ Signatures could only prove some true claims, which are redone anyway. `TestAFal
 The build could demand the present issuer's address, as it does the supply. That stops every restore by the released manual, since any of them might lack a first succession.
 So it does only if a surviving map expects another issuer. `TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup` shows what is left. [A claimed one](bugs/1045-build-drops-a-claimed-succession.md) now stops the build.
 
+Demanding `--issuer` and `--redeemed` whenever a payment may be lost was built and run. It mends this and [a lost first redeem](bugs/901-lost-mint-hides-a-lost-redeem.md), and refuses the released manual's command, so it was not kept.
+
 ## The time, if a coordinator's log may lack its end
 
 The new time must be past every expiry that the old cluster admitted, so it needs a bound on when that ended. A clock that is a year ahead looks like a restore a year later.
 The times in claims and records give no such bound: the cluster may have run on after either. The cure is to let the new cluster's first three clocks end the lost span, which needs a new level.
-`TestAClockThatIsAheadDoesNotSetARestoredClustersTime` shows it.
-
-The lead of one window [ends deadlines early](bugs/1300-time-locks-after-a-restore.md).
+The new hosts now [outvote a clock that is ahead](bugs/1720-restored-time-is-ahead.md). `TestAClockThatIsBehindCallsNoLostPaymentExpired` shows what is left.
 
 Taking the time from complete logs [was built, and undone](bugs/1046-build-is-dated-ahead.md).

@@ -112,15 +112,14 @@ func (c *copier) copyFile(ctx context.Context, h admin.Host, key groupFile, numb
 		}
 		found = err == nil
 	}
-	if found && (stored.sites.Has(h.Site) || stored.sites.Len() >= 2) {
-		return stored.pieces, nil
-	}
-	if found {
+	if found && !stored.sites.Has(h.Site) && stored.sites.Len() < 2 {
 		sums, err := c.askSums(ctx, h, key.blob)
 		if err != nil {
 			return Ref{}, err
 		}
 		found = sha256.Sum256(sums) == stored.pieces.Sum
+	} else if found {
+		return stored.pieces, nil
 	}
 	if !found {
 		var err error
