@@ -118,11 +118,16 @@ func (c *copier) copyFile(ctx context.Context, h admin.Host, key groupFile, numb
 			return Ref{}, err
 		}
 		found = sha256.Sum256(sums) == stored.pieces.Sum
-	}
-	if found {
+	} else if found {
 		return stored.pieces, nil
 	}
-	return c.fetchFile(ctx, h, key.blob, number)
+	if !found {
+		var err error
+		if stored.pieces, err = c.fetchFile(ctx, h, key.blob, number); err != nil {
+			return Ref{}, err
+		}
+	}
+	return stored.pieces, c.noteCopied(ctx, number, copiedFile{key.group, h.Site, File{key.blob, stored.pieces}})
 }
 
 // pace waits until so many bytes may be copied or read back.
