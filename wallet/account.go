@@ -25,9 +25,10 @@ const (
 	fenceTable    = 'f' // → fenceRow
 	heardTable    = 'H' // → heard
 
-	unmarkedTable = 'U' // → true, from a sale until the store saves the number of its next mark
-	ownerTable    = 'o' // → owner
-	balanceTable  = 'b' // → totals
+	unmarkedTable   = 'U' // → true, from a sale until the store saves the number of its next mark
+	unreportedTable = 'R' // a coin → true, if a call with no key has saved its sale, and has given up waiting for the mark
+	ownerTable      = 'o' // → owner
+	balanceTable    = 'b' // → totals
 	// A coin enters coinTable once and stays. It is also in spendableTable, or in
 	// missingTable, or an input of a pending payment, or else it has been spent.
 	// All three are in order of time, so that a commit writes the same few pages

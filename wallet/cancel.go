@@ -58,6 +58,11 @@ func (w *Wallet) Cancel(ctx context.Context, c Cluster, id money.ID) (first Paym
 
 func (s saved) cancels(target saved) bool { return s.Cancels != nil && *s.Cancels == target.Ref }
 
+// isCancelled reports whether a payment's owner has ever begun to cancel it.
+func (a account) isCancelled(s saved) bool {
+	return slices.ContainsFunc(a.rivals(s), func(r saved) bool { return r.cancels(s) })
+}
+
 // hasLapsed is true of a rejection that says nothing of the payment's coins.
 func hasLapsed(r api.Reason) bool {
 	return r == api.Reason_REASON_EXPIRED || r == api.Reason_REASON_LOST_IN_RESTORE
@@ -67,7 +72,7 @@ func hasLapsed(r api.Reason) bool {
 func (w *Wallet) resumeOrCancel(ctx context.Context, c Cluster, ref money.Ref) (Payment, error) {
 	cancelled, err := read(w, func(a account) bool {
 		s, _ := a.payment(ref)
-		return s.Order != nil && a.mayPay() == nil && slices.ContainsFunc(a.rivals(s), func(r saved) bool { return r.cancels(s) })
+		return s.Order != nil && a.mayPay() == nil && a.isCancelled(s)
 	})
 	if err != nil {
 		return Payment{}, err

@@ -51,6 +51,9 @@ type spendDraft func(_ client.Info, gone bool) (money.Payment, error)
 // spendReserved sends a payment that spends a reservation, unless an earlier one by the same clause may have settled, or there is a reason not to.
 func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft spendDraft) (Payment, error) {
 	p, _ := draft(c.Info(), false)
+	if err := w.lookBeforePaying(ctx, c, func(a account) bool { first, _, _ := a.earlierSpend(p); return !first.confirmed() }); err != nil {
+		return Payment{}, maybePaid(err)
+	}
 	var first saved
 	var repeated, doubted bool
 	var taken takenToken
@@ -71,14 +74,14 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 	}
 	var absent []money.Coin
 	var unclear error
-	// A merchant that has taken the token has seen its coin, and so can save a capture even in an outage.
-	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || taken.Token != t.String() {
-		_, absent, unclear = lookUp(ctx, c, t.receipt.Coin)
+	// A merchant that has taken the token has seen its coin, and so can save a capture even in an outage. But a refusal says that none was made.
+	p, refusal := draft(c.Info(), false)
+	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || refusal != nil || taken.Token != t.String() {
+		if _, absent, unclear = lookUp(ctx, c, t.receipt.Coin); len(absent) > 0 { // a later copy of this wallet may have spent it
+			unclear = w.store.lookFirst(ctx, c)
+		}
+		p, refusal = draft(c.Info(), len(absent) > 0)
 	}
-	if len(absent) > 0 { // a later copy of this wallet may have spent it
-		unclear = w.store.lookFirst(ctx, c)
-	}
-	p, refusal := draft(c.Info(), len(absent) > 0)
 	sent, err := w.send(ctx, c, func(a account) (_ saved, err error) {
 		if first, repeated, err = a.earlierSpend(p); err != nil || repeated {
 			return first, err
@@ -236,7 +239,7 @@ func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint
 	}
 	p, found, err := w.searchCaptures(c, t, captured, hasUnspent(ctx, c, restOf))
 	if found {
-		_, err = w.Take(ctx, c, Receipt{p.Ref(), restOf(p)})
+		_, err = w.Take(ctx, c, Receipt{p.Ref(), restOf(p)}, func(o *payOptions) { o.noSale = true })
 	}
 	switch rest.Repeated = errors.Is(err, ErrReceived); {
 	case err != nil && !rest.Repeated:

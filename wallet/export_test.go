@@ -28,3 +28,38 @@ func (s *Store) SendNoMarks() { s.fenced = false }
 
 // ForgetMarks makes a store one that an earlier release wrote.
 func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) { *row = fenceRow{} }) }
+
+// MakeInAnotherBoot makes a store one that was made under a clock that was so fast, before its host last started.
+func (s *Store) MakeInAnotherBoot(fastSeconds int64) error {
+	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime{Boot: "another"} })
+}
+
+// AsEarlierRelease leaves a list that begin begins as 1bac1a95 would have: with no number, and not in the row of the lists.
+func (w *Wallet) AsEarlierRelease(key string, begin func()) error {
+	before := must(read(w, account.lists))
+	begin()
+	return w.update(func(a account) error {
+		use, _ := a.keyRow(key)
+		save(a.tx, a.key(keyTable, []byte(key)), keyUse{Terms: use.Terms, Began: use.Began})
+		save(a.tx, a.key(listsTable), before)
+		return nil
+	})
+}
+
+// EarlierReleaseKnowsList reports whether 1bac1a95 would go on with a list, which it does if the row has just that list's terms.
+func (w *Wallet) EarlierReleaseKnowsList(key string) bool {
+	return must(read(w, func(a account) bool {
+		var use struct{ Terms terms }
+		return load(a.tx, a.key(keyTable, []byte(key)), &use) && use.Terms == terms{Amount: use.Terms.Amount, List: use.Terms.List}
+	}))
+}
+
+// MakeStaleUnheard makes a wallet an old copy that does not know how fast its host's clock is.
+func (w *Wallet) MakeStaleUnheard() error {
+	return w.update(func(a account) error {
+		a.noteOldCopy()
+		save(a.tx, []byte{heardTable}, heard{})
+		w.store.heard.Store(new(heard))
+		return nil
+	})
+}

@@ -22,7 +22,8 @@ import (
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
 //
-// One mark shows every copy that is older than it, so the calls that are waiting share the next. A call does not fail for want of one.
+// One mark shows every copy that is older than it, so the calls that are waiting share the next. A sale is not reported without one: see [Wallet.markSale].
+// A payment is, since it has been sent by then.
 // [Store.Maintain] or [Store.Close] sends the mark that is then owed. See journal/wallet-marks.md.
 
 const (
@@ -32,8 +33,12 @@ const (
 	thoroughInterval = 30 * time.Second
 	// These are the longest that a call waits for a thorough mark, and for another. It may need a group that the call's own coins do not.
 	thoroughPatience, quickPatience = 5 * time.Second, time.Second
+	// salePatience is the longest that a sale then goes on waiting, before it tells its caller to try again.
+	salePatience = 20 * time.Second
 	// lookLasts is how long a call's look also serves for its mark.
 	lookLasts = time.Second
+	// idleAfter is how long a store can go without a look, before every call waits for the next.
+	idleAfter = 5 * lookLasts
 	// maxLookSteps bounds a look, in steps between marks. With the default window it is 35 days.
 	// A store that has no [fenceRow] looks back to clockErrorSteps before its last line, which is a day.
 	maxLookSteps, clockErrorSteps = 35 * 576, 576
@@ -44,6 +49,8 @@ type fenceRow struct {
 	// Next is the first mark of which the store knows nothing. Until it has one, Made may say when the store was made, in Unix seconds.
 	Next markPlace `json:"next"`
 	Made int64     `json:"made,omitempty"`
+	// Uptime is the host's uptime then, if it tells that.
+	Uptime uptime `json:"uptime,omitzero"`
 	// Revoked has the hash of each revoked token for which the cluster has no mark yet.
 	Revoked [][]byte `json:"revoked,omitempty"`
 	// Owed says that some change has no mark after it.
@@ -60,16 +67,17 @@ type fence struct {
 	lastLine        int64 // the time of the last that the store had as it was opened, or else of its last use, in Unix seconds
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
+	looking         atomic.Int32                  // the calls that have begun a look
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
+	shown           atomic.Uint64                 // how many of them come before a mark of which the cluster has at least one twin
 	tried           atomic.Pointer[chan struct{}] // closed when the next try at a mark ends
 	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
 	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
 	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
 
-	turn chan struct{} // holds a token during a look or a mark; it guards the rest
-	// These are of the last look that succeeded.
-	lookBegan, lookEnded time.Time
-	arrived              [twins]markPlace // the cluster is known to have that twin of the mark before this one
+	turn      chan struct{}    // holds a token during a look or a mark; it guards the rest
+	lookEnded time.Time        // the last that succeeded
+	arrived   [twins]markPlace // the cluster is known to have that twin of the mark before this one
 }
 
 func newFence() *fence {
@@ -80,6 +88,11 @@ func newFence() *fence {
 }
 
 func (f *fence) hasMissedWithin(span time.Duration) bool { return isWithin(span, f.missedAt.Load()) }
+
+// awaitsLook reports whether a call must wait for a look: another call has begun one, or the store has idled. A busy store's marks look all the time.
+func (f *fence) awaitsLook() bool {
+	return (f.looking.Load() > 0 || !isWithin(idleAfter, f.answeredAt.Load())) && !f.hasMissedWithin(thoroughInterval)
+}
 
 func isWithin(span time.Duration, at *time.Time) bool { return at != nil && time.Since(*at) < span }
 
@@ -176,16 +189,24 @@ func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 // lookFirst is for a call that is about to take a row's absence for a fact. Only the store's first look must
 // succeed. Later ones find a copy that runs beside this one, or a machine that was put back with its memory.
 func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
-	if s.fence.checked.Load() && len(s.fence.turn) == 0 && s.fence.looks.Allow() { // a mark that is under way has just looked
+	f := s.fence
+	if joins := f.awaitsLook(); f.checked.Load() && (joins || len(f.turn) == 0 && f.looks.Allow()) { // a mark that is under way has just looked
+		if !joins {
+			f.looking.Add(1)
+			defer f.looking.Add(-1)
+		}
 		ctx, cancel := briefly(ctx, thoroughPatience)
 		defer cancel()
 		asked := time.Now()
-		s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
-			if s.fence.lookBegan.After(asked) { // the call before has looked for both
+		err := s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
+			if f.lookEnded.After(asked) { // the call before has looked for both
 				return nil
 			}
 			return s.look(ctx, c)
 		})
+		if err != nil {
+			f.noteMiss(ctx)
+		}
 	}
 	return s.LookForLaterCopy(ctx, c)
 }
@@ -193,7 +214,7 @@ func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
 // lookBeforePaying is [Store.lookFirst] for a payment, which can be saved even in an outage. [Store.maySend] then holds it back.
 func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(account) bool) error {
 	s := w.store
-	if !s.fenced || s.fence.checked.Load() && s.fence.looks.Tokens() < 1 {
+	if !s.fenced || s.fence.checked.Load() && s.fence.looks.Tokens() < 1 && !s.fence.awaitsLook() {
 		return nil
 	}
 	if needed, err := read(w, isNew); !needed {
@@ -207,9 +228,9 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 	return s.changeFence(func(row *fenceRow) { row.Unchecked = true })
 }
 
-// lookIfUnknown is [Store.lookFirst] for a call that would take a key with no row for unused, and has no payment to hold back.
-func (w *Wallet) lookIfUnknown(ctx context.Context, c Cluster, key callerKey) error {
-	needed, err := read(w, key.isNew)
+// lookIf is [Store.lookFirst] for a call that would take what has no row for unpaid, and has no payment to hold back.
+func (w *Wallet) lookIf(ctx context.Context, c Cluster, lacksRow func(account) bool) error {
+	needed, err := read(w, lacksRow)
 	if needed {
 		err = w.store.lookFirst(ctx, c)
 	}
@@ -231,31 +252,37 @@ func (s *Store) maySend(ctx context.Context, c Cluster, p money.Payment) error {
 
 // look needs the turn. It saves its progress, since a long one may take several calls under a rate limit.
 func (s *Store) look(ctx context.Context, c Cluster) error {
-	m, began := s.marksAt(c), time.Now()
+	m := s.marksAt(c)
 	for from := m.lookFrom(s.fence.row.Load()); ; {
 		seen, err := m.search(ctx, from)
 		if err != nil {
 			return err
 		}
 		s.fence.answeredAt.Store(new(time.Now()))
-		if seen.next != from || s.fence.row.Load().Unchecked {
+		// A new store saves where its first look began, since it could not tell that after a reboot.
+		if row := s.fence.row.Load(); seen.next != from || row.Unchecked || row.Next.Expiry == 0 && row.Uptime.Boot != "" {
 			if err := s.record(ctx, m, seen); err != nil {
 				return err
 			}
 		}
 		if from = seen.next; seen.isLast {
-			s.fence.lookBegan, s.fence.lookEnded = began, time.Now()
+			s.fence.lookEnded = time.Now()
 			s.fence.checked.Store(true)
 			return nil
 		}
 	}
 }
 
-// lookFrom returns where a look begins. A store that knows of no mark goes by its own clock, which may have been fast.
+// lookFrom returns where a look begins. A store that knows of no mark goes by its host's clock, which may have been fast.
+// So it looks as far back as it can, unless the cluster's time, less the uptime since it was made, bears that clock out.
 func (m marks) lookFrom(row *fenceRow) markPlace {
 	now, from := clusterTime(m.info).Unix(), row.Next
 	switch {
 	case from.Expiry != 0:
+	case row.Uptime != uptime{}:
+		if age, known := row.Uptime.since(); known && timeOfDay(m.info).Add(-age).Sub(time.Unix(row.Made, 0)).Abs() <= clockTolerance {
+			from.Expiry = m.roundUp(min(row.Made, now-int64(age/time.Second)))
+		}
 	case row.Made != 0 && row.Made <= now+m.step():
 		from.Expiry = m.roundUp(min(row.Made, now))
 	default:
@@ -300,7 +327,7 @@ func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 		if o, _ := a.owner(); !o.Undated && a.mayPay() == nil { // one that is undated has been accepted, and doubts all up to now
 			a.adjust(func(b *Balance) { b.Stale = OldCopy })
 		}
-		if row.Unchecked {
+		if row.Unchecked || s.fence.checked.Load() { // a running store saves payments between its looks
 			row.Held = append(row.Held, a.pending(nil)...)
 		}
 	}
@@ -311,12 +338,15 @@ func (s *Store) noteLaterCopy(tx *kv.Tx, row *fenceRow) {
 // In a quiet store it returns once the mark is left. While others' marks are under way, waiting would double a payment's
 // time, and pass two seconds in a failover. It then returns at once, and the caller must wait before it reports the change.
 func (w *Wallet) markChange(ctx context.Context, c Cluster) (wait func()) {
-	s, f := w.store, w.store.fence
-	if !s.fenced || w.view(account.mayPay) != nil {
+	if !w.store.fenced || w.view(account.mayPay) != nil {
 		return func() {}
 	}
+	return w.store.beginMark(ctx, c, w.store.fence.changes.Add(1))
+}
+
+func (s *Store) beginMark(ctx context.Context, c Cluster, change uint64) (wait func()) {
+	f := s.fence
 	f.cluster.Store(new(c))
-	change := f.changes.Add(1)
 	quiet := change == f.marked.Load()+1
 	thorough := (quiet || f.hasMissedWithin(thoroughInterval) && len(f.turn) == 0) && f.thorough.Allow()
 	var marking sync.WaitGroup
@@ -353,6 +383,13 @@ func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64, thoroug
 			f.noteMiss(ctx)
 			return
 		}
+	}
+}
+
+// markAfterOutage is for a payment that has just been confirmed. If the last try at a mark failed a while ago, what stopped it may be over.
+func (s *Store) markAfterOutage(ctx context.Context, c Cluster) {
+	if f := s.fence; f.missedAt.Load() != nil && !f.hasMissedWithin(quickPatience) && len(f.turn) == 0 && f.thorough.Allow() {
+		s.SendOwedMarks(ctx, c)
 	}
 }
 
@@ -402,16 +439,16 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 		return nil
 	}
 	changes := f.changes.Load()
-	if err = s.leaveNextMark(ctx, s.marksAt(c), thorough); err == nil {
+	if err = s.leaveNextMark(ctx, s.marksAt(c), changes, thorough); err == nil {
 		f.marked.Store(changes)
 	} else {
-		f.changes.Add(1) // for any that only the row knew of
+		s.changeFence(func(row *fenceRow) { row.Owed = true }) // as it was before the number was saved
 	}
 	return err
 }
 
-// leaveNextMark needs the turn.
-func (s *Store) leaveNextMark(ctx context.Context, m marks, thorough bool) error {
+// leaveNextMark needs the turn. The mark follows so many changes.
+func (s *Store) leaveNextMark(ctx context.Context, m marks, changes uint64, thorough bool) error {
 	at := m.lookFrom(s.fence.row.Load())
 	if expiry := m.expiry(); at.Expiry < expiry {
 		at = markPlace{Expiry: expiry}
@@ -437,6 +474,7 @@ func (s *Store) leaveNextMark(ctx context.Context, m marks, thorough bool) error
 		}
 		if err == nil {
 			s.fence.arrived[t] = next
+			s.fence.shown.Store(changes)
 		}
 		return err
 	})

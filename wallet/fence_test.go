@@ -179,7 +179,7 @@ func TestAMarkThatWasLostHidesNoLaterOne(t *testing.T) {
 		l, w := newLedger(), mirrored(t)
 		old, sales := w.snapshot(t), l.give(w.Address(), 2, 7)
 		l.before = away
-		must(w.Receive(t.Context(), l, sales[0]))
+		wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sales[0])))
 		l.before = nil
 		must(w.Receive(t.Context(), l, sales[1]))
 		wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sales[0])), wallet.ErrDoubtful)
@@ -243,7 +243,9 @@ func TestMarksDoNotHoldUpABusyStoresPayments(t *testing.T) {
 // keepBusyUnmarked leaves a mark owing.
 func (w testWallet) keepBusyUnmarked(t *testing.T, l *ledger) {
 	l.before = away
-	w.keepBusy(t, l)
+	for _, r := range l.give(w.Address(), 20, 1) {
+		wantUnmarked(t, errorOf(w.Receive(t.Context(), l, r)))
+	}
 	l.before = nil
 }
 
@@ -421,12 +423,13 @@ func TestACrashBeforeASalesMarkLeavesItOwed(t *testing.T) {
 		l, w := newLedger(), mirrored(t)
 		sale := l.give(w.Address(), 1, 7)[0]
 		old, crashed := w.snapshot(t), []func() testWallet{}
+		check(w.store.LookForLaterCopy(t.Context(), l)) // whose commit comes before the sale
 		l.before = away
 		kv.Commit = func(tx *bolt.Tx) error {
 			defer func() { crashed = append(crashed, w.snapshot(t)) }()
 			return tx.Commit()
 		}
-		must(w.Receive(t.Context(), l, sale))
+		wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale)))
 		kv.Commit, l.before = (*bolt.Tx).Commit, nil
 		for _, restart := range crashed {
 			clear(l.outcomes)
@@ -460,7 +463,10 @@ func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
 				time.Sleep(max(behind, 0))
 				check(w.Check(ctx, l))
 				if check(w.Check(ctx, steppedClock{l, behind})); sells {
-					must(w.Receive(ctx, steppedClock{l, behind}, sales[1]))
+					if _, err := w.Receive(ctx, steppedClock{l, behind}, sales[1]); err != nil {
+						wantUnmarked(t, err)
+						must(w.Receive(ctx, l, sales[1]))
+					}
 				}
 				old := w.snapshot(t)
 				wantErrorIs(t, errorOf(w.Receive(ctx, l, sales[2])), nil)

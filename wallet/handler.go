@@ -279,7 +279,7 @@ func (h handler) getListProgress(ctx context.Context, w *Wallet, in *walletapi.G
 }
 
 func (h handler) getPayment(ctx context.Context, w *Wallet, in *walletapi.GetPaymentRequest) (*walletapi.GetPaymentResponse, error) {
-	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+	if err := w.lookIf(ctx, h.cluster, callerKey{Name: normalName(in.Key)}.isNew); err != nil {
 		return nil, err
 	}
 	p, err := w.PaymentFor(in.Key)
@@ -291,7 +291,7 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 		p, err := w.Cancel(ctx, h.cluster, idFrom(in.Id))
 		return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
 	}
-	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+	if err := w.lookIf(ctx, h.cluster, callerKey{Name: normalName(in.Key)}.isNew); err != nil {
 		return nil, err
 	}
 	p, err := w.PaymentFor(in.Key)

@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -61,5 +62,50 @@ func TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts(t *testing.T) {
 	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1, wages, wallet.KeyMadeAt(now))), nil)
 	if lines := must(w.Statement(wallet.Period{From: now.Add(-time.Hour), Until: now.Add(time.Hour)})); len(lines) != 2 {
 		t.Errorf("the hour has %d lines", len(lines))
+	}
+}
+
+func TestAnAcceptUnderAFastClockRefusesNoLaterKey(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	l.elapsed = -40 * 24 * time.Hour
+	pay := func(w testWallet, key string, age time.Duration) error {
+		return errorOf(w.Pay(ctx, l, stranger, 1, wallet.WithKey(key), wallet.KeyMadeAt(time.Now().Add(l.elapsed-age))))
+	}
+	must(w.Receive(ctx, l, l.give(must(w.NewRequest("tea", 7, time.Now())).To, 1, 7)[0]))
+	check(w.MakeStaleUnheard())
+	check(w.Accept())
+	wantErrorIs(t, pay(w, "first", 0), wallet.ErrMaybePaid)
+	l.elapsed += time.Hour
+	wantErrorIs(t, pay(w, "earlier", 2*time.Hour), wallet.ErrMaybePaid)
+	wantErrorIs(t, pay(w, "later", 0), nil)
+	wantErrorIs(t, errorOf(w.RefundSale(ctx, l, "tea", 1, stranger)), wallet.ErrMaybePaid)
+}
+
+// A ledgerOnceRestored may have lost payments that expire in the window before some time.
+type ledgerOnceRestored struct {
+	*ledger
+	until time.Time
+}
+
+func (l ledgerOnceRestored) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	results, err := l.ledger.Outcomes(ctx, refs...)
+	for i, ref := range refs {
+		if before := l.until.Sub(time.Unix(ref.Expiry, 0)); before >= 0 && before < window {
+			results[i] = asLost(results[i])
+		}
+	}
+	return results, err
+}
+
+func TestAPayeeThatNeverHeardOfARestoresLeadCallsNoPromptPaymentLate(t *testing.T) {
+	for _, lead := range []time.Duration{window, window / 2, 10 * time.Second} {
+		l, ctx := ledgerAhead{newLedger(), lead}, t.Context()
+		payer, shop, restored := funded(t, l.ledger, 100), create(t), ledgerOnceRestored{l.ledger, time.Now().Add(window)}
+		l.elapsed = 10*(window-lead) + lead
+		prompt := receiptOf(must(payer.PayRequest(ctx, l, must(shop.NewRequest("prompt", 30, time.Now().Add(l.elapsed-lead+time.Minute))))))
+		l.elapsed, l.lead = 20*window, 0
+		wantErrorIs(t, errorOf(shop.Receive(ctx, restored, prompt)), nil)
+		tardy := must(shop.NewRequest("tardy", 30, time.Now().Add(l.elapsed-time.Minute)))
+		wantErrorIs(t, errorOf(shop.Receive(ctx, restored, receiptOf(must(payer.Pay(ctx, l, tardy.To, 30))))), wallet.ErrMismatch)
 	}
 }

@@ -114,6 +114,12 @@ func (a account) date(info client.Info) {
 	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
 		a.other(DefaultOwner).date(info)
 	}
+	if now := clusterTime(info); o.Undated { // this host's clock may have been fast, but nothing that is lost lies in the future
+		if o.StaleAt > now.Add(clockTolerance).Unix() {
+			o.StaleAt = 0
+		}
+		a.doubtSalesAfter(now)
+	}
 	if stale := a.mayPay() != nil; stale || o.Undated {
 		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
 		a.setOwner(o)
@@ -142,4 +148,14 @@ func (w *Wallet) noteDoubted(c Cluster, key callerKey, err error) error {
 		return nil
 	})
 	return err
+}
+
+// doubtSalesAfter keeps the sales that a fast clock has dated from passing for ones whose refunds cannot have been lost.
+func (a account) doubtSalesAfter(now time.Time) {
+	for _, r := range decodeAll[Request](a.tx.Ascend(a.key(requestTable), nil)) {
+		if r.Paid() && !r.Doubtful && r.Made > now.Unix() {
+			r.Doubtful = true
+			a.setRequest(r)
+		}
+	}
 }

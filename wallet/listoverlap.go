@@ -24,11 +24,22 @@ type lists struct {
 	Begun uint64 `json:"begun"`
 	// Open has the key of every list that is unfinished, and perhaps of some that have finished since.
 	Open []string `json:"open"`
+	// Inherited has the keys of an earlier release's lists that have been put in Open. Such a release may add more whenever it has the store.
+	Inherited []string `json:"inherited,omitempty"`
 }
 
 func (a account) lists() (l lists) {
-	if !load(a.tx, a.key(listsTable), &l) { // as in a store of an earlier release
-		l.Open = a.listKeys()
+	found := load(a.tx, a.key(listsTable), &l)
+	for _, key := range a.listKeys() {
+		place, known := slices.BinarySearch(l.Inherited, key)
+		if known {
+			continue
+		}
+		if use, _ := a.keyRow(key); use.Number == 0 || !found {
+			if l.Inherited = slices.Insert(l.Inherited, place, key); !found || !slices.Contains(l.Open, key) {
+				l.Open = append(l.Open, key)
+			}
+		}
 	}
 	return l
 }
@@ -44,8 +55,9 @@ func (a account) setListOpen(key string, open bool) {
 
 // addList returns the number of a new list, and the others that are unfinished.
 func (a account) addList(key string) (number uint64, beside []string) {
-	number, beside = a.lists().Begun+1, a.unfinishedLists()
-	save(a.tx, a.key(listsTable), lists{number, append(beside, key)})
+	l := a.lists()
+	number, beside = l.Begun+1, slices.DeleteFunc(l.Open, a.isListPaid)
+	save(a.tx, a.key(listsTable), lists{number, append(beside, key), l.Inherited})
 	return number, beside
 }
 

@@ -142,3 +142,24 @@ func TestTwoTriesAtAListThatWaitBehindAThirdPayOnce(t *testing.T) {
 		wantSpendable(t, w, 88)
 	})
 }
+
+func TestAListThatAnEarlierReleaseBeginsAfterTheUpgradeCountsAsUnfinished(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	must(w.PayList(ctx, l, linesOf(9), wages))
+	l.after = away
+	check(w.AsEarlierRelease("old", func() { w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("old")) }))
+	l.after = nil
+	wantError(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("new"))), "unfinished list")
+	must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("old")))
+	must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("new")))
+}
+
+func TestAnEarlierReleasePaysNoMoreOfAListThatIsGivenUp(t *testing.T) {
+	l, w := withUnfinishedList(t)
+	knew := w.EarlierReleaseKnowsList("wages")
+	wantError(t, errorOf(w.PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages"), wallet.GiveUp())), "given up")
+	if knows := w.EarlierReleaseKnowsList("wages"); !knew || knows {
+		t.Errorf("it would pay the rest before: %t, and afterwards: %t", knew, knows)
+	}
+}

@@ -4,6 +4,7 @@ package wallet_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/wallet"
@@ -32,22 +33,31 @@ func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {
 	}
 }
 
-// A sale does not wait for a shard that its coin does not need.
-func TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice(t *testing.T) {
+// Bug 846. That release's sale changes nothing at the cluster, or on the returning store's machine.
+func TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice(t *testing.T) {
 	l, w := newLedger(), mirrored(t)
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	l.before = away
+	returning, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	w.store.SendNoMarks()
 	must(w.Receive(t.Context(), l, sale))
-	l.before = nil
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	wantErrorIs(t, errorOf(returning().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 }
 
-// The copy has never heard the cluster's time, and looks for marks only from when it thinks that it was made.
-func TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice(t *testing.T) {
-	l, w := newLedger(), mirrored(t)
-	l.elapsed = -2 * time.Hour
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	must(w.Receive(t.Context(), l, sale))
-	l.elapsed = time.Hour
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+// Bug 811. Until the receipt is shown again, the store and the cluster's answers are the same as for a sale that is lost.
+func TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid(t *testing.T) {
+	shop, restored, _ := soldByAnEarlierReleaseAndSpent(t)
+	if recheck(t, shop, restored); !must(shop.Request("tea")).Paid() {
+		t.Error("the request is unpaid")
+	}
+}
+
+// Bug 1000. The sale must be saved before its mark is sent, and [wallet.Wallet.Request] has no cluster to ask.
+func TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		sale := l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 1, 7)[0]
+		l.before = away
+		if wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale))); must(w.Request("tea")).Paid() {
+			t.Error("it is shown as paid")
+		}
+	})
 }

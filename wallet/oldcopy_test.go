@@ -64,3 +64,48 @@ func TestAnOldCopysServiceCallsNoLostOwnersKeyOrHalfKnownListUnpaid(t *testing.T
 	}
 	want("not_found", "Pay", pay(2*time.Hour))
 }
+
+// withUnfinishedList returns a wallet whose list "wages" has one line, of which the payment has expired.
+func withUnfinishedList(t *testing.T) (*ledger, testWallet) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
+	l.before = away
+	wantErrorIs(t, errorOf(w.PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages"))), wallet.ErrPending)
+	l.before, l.elapsed = nil, time.Hour
+	check(w.Resume(t.Context(), l))
+	return l, w
+}
+
+func TestAnOldCopyCallsNoLineOfABegunListUnpaid(t *testing.T) {
+	for _, option := range []wallet.PayOption{wallet.DryRun(), wallet.GiveUp()} {
+		l, w := withUnfinishedList(t)
+		old := w.snapshot(t)
+		must(w.PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages")))
+		wantErrorIs(t, errorOf(old().PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages"), option)), wallet.ErrMaybePaid)
+	}
+}
+
+func TestACopyFromBeforeAListWasGivenUpPaysNoMoreOfIt(t *testing.T) {
+	l, w := withUnfinishedList(t)
+	old := w.snapshot(t)
+	wantError(t, errorOf(w.PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages"), wallet.GiveUp())), "given up")
+	wantErrorIs(t, errorOf(old().PayList(t.Context(), l, linesOf(5), wallet.WithKey("wages"))), wallet.ErrMaybePaid)
+}
+
+func TestAnOldCopyDoesNotCallACaptureUnpaidAfterItsDeadline(t *testing.T) {
+	l, ctx, w := newUpgraded(), t.Context(), mirrored(t)
+	token, _ := must(funded(t, l.ledger, 9).Reserve(ctx, l, w.Address(), 9, time.Now().Add(time.Hour))).Token()
+	must(w.TakeToken(ctx, l, token, time.Time{}, wallet.Lasting(time.Minute)))
+	old := w.snapshot(t)
+	must(w.Capture(ctx, l, token, 5))
+	l.elapsed = 2 * time.Hour
+	wantErrorIs(t, errorOf(old().Capture(ctx, l, token, 5)), wallet.ErrMaybePaid)
+}
+
+func TestAnOldCopyPreparesNoSecondOrderUnderAKey(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	old := w.snapshot(t)
+	must(w.PrepareRedeem(t.Context(), l, 5, time.Hour, wages))
+	wantErrorIs(t, errorOf(old().PrepareRedeem(t.Context(), l, 5, time.Hour, wages)), wallet.ErrMaybePaid)
+}

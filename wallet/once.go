@@ -42,6 +42,7 @@ type payOptions struct {
 
 	payees    []Payee // of a batch
 	deliverTo string
+	noSale    bool // the coin that is taken is the wallet's own money, coming back
 }
 
 // KeyMadeAt says when the caller first gave its key to any call, or any earlier time. It must be the same in every repeat. A wallet that has
@@ -158,6 +159,9 @@ type keyUse struct {
 	AliasOf string `json:"alias_of,omitempty"`
 }
 
+// givenUpReference is in the saved terms of a list that is given up. An earlier release then takes its key for another list's, and so pays no more either.
+const givenUpReference = "a list that was given up"
+
 // keyRow reads a key's row. One that is packed has only a ref, and leaves the terms to its payment.
 func (a account) keyRow(name string) (use keyUse, used bool) {
 	row := a.tx.Get(a.key(keyTable, []byte(name)))
@@ -167,6 +171,9 @@ func (a account) keyRow(name string) (use keyUse, used bool) {
 		use.Terms = s.Key.Terms
 	} else if row != nil {
 		decodeRow(row, &use)
+	}
+	if use.GivenUp {
+		use.Terms.Reference = ""
 	}
 	return use, row != nil
 }

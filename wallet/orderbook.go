@@ -38,6 +38,8 @@ type OrderRecord struct {
 type bookedOrder struct {
 	OrderRecord
 	Open *orderFile `json:"open,omitempty"` // unsigned, while the order is open, or a restore of the cluster could open it again
+
+	cancelled bool
 }
 
 func recordOf(p money.Payment, state OrderState, at time.Time) OrderRecord {
@@ -65,7 +67,7 @@ func (a account) orderKey(digest money.Digest) []byte { return a.key(orderTable,
 func (a account) book(o *Order, window time.Duration) {
 	r, file := recordOf(o.payment, OrderOpen, time.Unix(o.expiry(0), 0).Add(-window/2)), o.file
 	if file.Signatures = nil; a.tx.Get(a.orderKey(r.Digest)) == nil {
-		save(a.tx, a.orderKey(r.Digest), bookedOrder{r, &file})
+		save(a.tx, a.orderKey(r.Digest), bookedOrder{OrderRecord: r, Open: &file})
 	}
 }
 
@@ -97,7 +99,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 			return nil
 		}
 		now, err := fateOf(ctx, c, booked[i])
-		if now.State == OrderUnknown && (void[now.Digest] || booked[i].State == OrderVoid) {
+		if now.State == OrderUnknown && (void[now.Digest] || booked[i].State == OrderVoid) || now.State == OrderOpen && booked[i].cancelled {
 			now.State = OrderVoid
 		}
 		if records[i] = now.OrderRecord; err != nil || now.Open != nil && now.State == booked[i].State {
@@ -127,6 +129,10 @@ func (a account) orders(window time.Duration) []bookedOrder {
 			p := s.decode()
 			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, client.Info{AdmissionWindow: window}))}
 			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
+		} else if !s.mayHavePaid() && a.isCancelled(s) { // only this wallet could send it, even if a restore has brought its coins back
+			if i := slices.IndexFunc(all, func(o bookedOrder) bool { return o.Digest == s.Ref.Digest }); i >= 0 {
+				all[i].cancelled = true
+			}
 		}
 	}
 	return all
@@ -147,11 +153,11 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, er
 		r.State = OrderUnknown
 	case p.Result.Final():
 		if r.State = OrderVoid; clusterTime(c.Info()).Before(o.Expires()) {
-			return bookedOrder{r, booked.Open}, err
+			return bookedOrder{OrderRecord: r, Open: booked.Open}, err
 		}
 	default:
 		r.State = OrderOpen
-		return bookedOrder{r, booked.Open}, err
+		return bookedOrder{OrderRecord: r, Open: booked.Open}, err
 	}
 	return bookedOrder{OrderRecord: r}, err
 }

@@ -232,10 +232,11 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err := w.checkNetwork(c); err != nil {
 		return nil, maybePaid(err)
 	}
-	if o.dryRun {
-		err = w.lookIfUnknown(ctx, c, key)
+	seemsUnpaid := func(a account) bool { return key.isNew(a) || !a.isListPaid(key.Name) }
+	if o.dryRun || o.giveUp { // which call lines unpaid, and have no payment to hold back
+		err = w.lookIf(ctx, c, seemsUnpaid)
 	} else {
-		err = w.lookBeforePaying(ctx, c, key.isNew)
+		err = w.lookBeforePaying(ctx, c, seemsUnpaid)
 	}
 	if err != nil {
 		return nil, maybePaid(err)
@@ -268,6 +269,9 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		return results, w.noteDoubted(c, key, maybePaid(err))
 	} else if err != nil {
 		return nil, err
+	}
+	if o.giveUp { // or a copy from before would pay the rest
+		w.markChange(ctx, c)()
 	}
 	if err = w.payBatches(ctx, c, run.open, results); run.doubted {
 		err = mark(err, ErrMaybePaid)
@@ -388,7 +392,9 @@ func (r *listRun) begin(a account, c Cluster) error {
 	}
 	if r.options.giveUp && !use.GivenUp {
 		use.GivenUp = true
-		save(a.tx, a.key(keyTable, []byte(r.key.Name)), use)
+		row := use
+		row.Terms.Reference = givenUpReference
+		save(a.tx, a.key(keyTable, []byte(r.key.Name)), row)
 	}
 	if used {
 		r.doubted = a.history(c.Info()).mayLackSince(use.Began)

@@ -384,6 +384,40 @@ func (a account) disown(h heldCoin) {
 	save(a.tx, a.coinKey(h.Coin, h.expiry), h.entry)
 }
 
+// completeEntry saves the digest of a receipt that an earlier release took, so that the cluster can be asked about its payment.
+// If [Store.Recheck] has had to doubt the sale, and the payment stands, so does the sale again.
+func (w *Wallet) completeEntry(ctx context.Context, c Cluster, r Receipt) error {
+	var e entry
+	lacksDigest := func(a account) bool {
+		return load(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), &e) && e.Received != 0 && e.Digest == money.Digest{} && slices.Equal(e.Coin, r.Coin.Append(nil))
+	}
+	if lacks, err := read(w, lacksDigest); !lacks {
+		return err
+	}
+	doubted := e.Mismatch == lostMark
+	if doubted {
+		if fate, err := clearOutcomes(ctx, c, []money.Ref{r.Ref}); err != nil || fate[0].Answer() != api.Answer_ANSWER_CONFIRMED {
+			return err
+		}
+	}
+	return w.update(func(a account) error {
+		if !lacksDigest(a) {
+			return nil
+		}
+		var refund owed
+		switch request, requested := a.request(r.Coin.Owner); {
+		case !doubted:
+		case load(a.tx, a.refundKey(r.Coin), &refund), !requested:
+			e.Mismatch = refund.Entry.Mismatch
+		default:
+			e.Mismatch = a.match(&request, r.Coin, false, true).Mismatch
+		}
+		e.Digest = r.Ref.Digest
+		save(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), e)
+		return nil
+	})
+}
+
 // hasLost reports whether [account.disown] has had a receipt's coin.
 func (a account) hasLost(r Receipt) bool {
 	var e entry

@@ -159,3 +159,45 @@ func TestRecheckOnlyDoubtsASaleOfAnEarlierReleaseThatALaterCopyMayHaveSpent(t *t
 		t.Errorf("the losses are %+v", losses)
 	}
 }
+
+// soldByAnEarlierReleaseAndSpent returns an old copy of a shop, and a cluster that has been restored with nothing lost.
+func soldByAnEarlierReleaseAndSpent(t *testing.T) (testWallet, restoredLedger, wallet.Receipt) {
+	l, ctx, shop := newLedger(), t.Context(), mirrored(t)
+	sale := receiptOf(must(funded(t, l, 300).PayRequest(ctx, l, must(shop.NewRequest("tea", 300, time.Now().Add(time.Hour))))))
+	must(shop.Take(ctx, l, sale))
+	check(shop.ForgetDigest(sale))
+	old := shop.snapshot(t)
+	must(shop.Pay(ctx, l, stranger, 300, wages))
+	return old(), backupOf(l), sale
+}
+
+func TestItsReceiptEndsTheDoubtOverASaleOfAnEarlierRelease(t *testing.T) {
+	for _, doubted := range []bool{true, false} {
+		shop, restored, sale := soldByAnEarlierReleaseAndSpent(t)
+		if doubted {
+			recheck(t, shop, restored)
+		}
+		wantErrorIs(t, errorOf(shop.Receive(t.Context(), restored, sale)), wallet.ErrReceived)
+		if losses := recheck(t, shop, restored); len(losses) > 0 || !must(shop.Request("tea")).Paid() {
+			t.Errorf("the losses are %+v, or the request is unpaid", losses)
+		}
+	}
+}
+
+func TestACancelledRedeemStaysVoidThoughARestoreLosesItsCancellation(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 100)
+	order, restored := signed(must(w.PrepareRedeem(ctx, l, 100, time.Hour))), backupOf(l)
+	l.before = away
+	pending, _ := w.Submit(ctx, l, order)
+	l.before = nil
+	must(w.Cancel(ctx, l, pending.SavedAs))
+	recheck(t, w, restored)
+	if book := must(w.Orders(ctx, restored, order)); slices.ContainsFunc(book, func(r wallet.OrderRecord) bool { return r.State == wallet.OrderOpen }) {
+		t.Errorf("the book is %+v", book)
+	}
+	if p, err := w.Submit(ctx, restored, order); p.Result.Answer() != api.Answer_ANSWER_REJECTED {
+		t.Errorf("the order is %s: %v", p.Result, err)
+	}
+	wantSpendable(t, w, 100)
+}

@@ -96,7 +96,8 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 	err = w.update(func(a account) error {
 		_, _, err := a.keyUse(key)
 		now, needed := clusterTime(info), o.deadline(neededUntil, info)
-		switch repeated = load(a.tx, a.key(tokenTable, coinName(coin)), &row); {
+		unreported := a.isUnreported(coin)
+		switch repeated = !unreported && load(a.tx, a.key(tokenTable, coinName(coin)), &row); {
 		case err != nil:
 			return err
 		case repeated && (key.Name == "" || row.Key != key.Name):
@@ -117,11 +118,16 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
-		w.oweMark(a)
+		if w.oweMark(a); unreported {
+			a.tx.Set(a.unreportedKey(coin), nil)
+		}
 		return nil
 	})
 	if err == nil {
-		w.markChange(ctx, c)()
+		err = w.finishSale(ctx, c, coin, key, repeated, func(a account) {
+			row.Doubtful = true
+			save(a.tx, a.key(tokenTable, coinName(coin)), row)
+		})
 	}
 	if err == nil && row.Doubtful {
 		err = mark(errors.New("the money is reserved, but the wallet has lost some of its history, and may have taken this token before: look in your own records"), ErrDoubtful)

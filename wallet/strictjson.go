@@ -12,7 +12,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// strictJSON refuses a field that it does not know, which may be a misspelt key or amount, and a whole number that is written with decimals. It writes every field.
+// strictJSON refuses a field that it does not know, which may be a misspelt key or amount, a whole number that is written with decimals,
+// and null for an amount whose absence means all of it. It writes every field.
 type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
@@ -29,7 +30,7 @@ func (strictJSON) Unmarshal(text []byte, into any) error {
 	if err := protojson.Unmarshal(text, message); err != nil {
 		return fmt.Errorf("%.200s", err) // it may quote the whole request
 	}
-	if !bytes.ContainsAny(text, `.\`) || !mayHaveDecimals(text) {
+	if !bytes.Contains(text, []byte("null")) && (!bytes.ContainsAny(text, `.\`) || !mayHaveDecimals(text)) {
 		return nil
 	}
 	var object map[string]any
@@ -38,16 +39,19 @@ func (strictJSON) Unmarshal(text []byte, into any) error {
 	if err := decoder.Decode(&object); err != nil {
 		return err
 	}
-	return checkNoDecimals(object, message.ProtoReflect().Descriptor())
+	return checkAmounts(object, message.ProtoReflect().Descriptor())
 }
 
-// checkNoDecimals refuses such amounts as "25.00" and "1.000", which protobuf's JSON takes for 25 and 1.
-func checkNoDecimals(object map[string]any, message protoreflect.MessageDescriptor) error {
+// checkAmounts refuses such amounts as "25.00" and "1.000", which protobuf's JSON takes for 25 and 1.
+func checkAmounts(object map[string]any, message protoreflect.MessageDescriptor) error {
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
 		value, given := object[field.JSONName()]
 		if !given {
-			value = object[field.TextName()]
+			value, given = object[field.TextName()]
+		}
+		if given && value == nil && field.Kind() == protoreflect.Uint64Kind && field.HasOptionalKeyword() { // JavaScript writes NaN so
+			return fmt.Errorf("%q is null: give whole minor units, or leave it out", field.JSONName())
 		}
 		values, isList := value.([]any)
 		if !isList {
@@ -56,7 +60,7 @@ func checkNoDecimals(object map[string]any, message protoreflect.MessageDescript
 		for place, value := range values {
 			var err error
 			if inner, ok := value.(map[string]any); ok {
-				err = checkNoDecimals(inner, field.Message())
+				err = checkAmounts(inner, field.Message())
 			} else if field.Kind() == protoreflect.Uint64Kind && strings.Contains(fmt.Sprint(value), ".") {
 				err = fmt.Errorf("%q is %.40s: give whole minor units, with no point", field.JSONName(), value)
 			}

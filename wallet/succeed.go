@@ -33,7 +33,7 @@ func (w *Wallet) prepareOnAuthority(ctx context.Context, c Cluster, p money.Paym
 	if err != nil {
 		return nil, err
 	}
-	return w.prepareOnce(c, key, func(account) (*Order, error) { return prepare(c.Info(), validFor, spendAuthority(p, authority)) })
+	return w.prepareOnce(ctx, c, key, func(account) (*Order, error) { return prepare(c.Info(), validFor, spendAuthority(p, authority)) })
 }
 
 // spendAuthority completes an order whose first output is to be the next authority coin. Until the issuer

@@ -87,6 +87,20 @@ func TestAShopsCommandsSayWhatIsTrueAfterMishaps(t *testing.T) {
 	wantShown("wallet refunds --timeout 1m --cluster "+d.Config.Path(), "owed", false)
 	wantShown("wallet callers", "thief", false)
 
+	// Any command that reaches the cluster sends a mark that is owed.
+	d.run("", "wallet create + --no-passphrase --wallet @owing")
+	d.run("", "wallet grant thief pay --wallet @owing")
+	putBack = d.snapshot("owing")
+	owing, err := wallet.Open(filepath.Join(d.dir, "owing"), wallet.Options{})
+	if err != nil || errors.Join(owing.Revoke("thief"), owing.Close()) != nil {
+		t.Fatal("no mark is owed:", err)
+	}
+	d.run("", "wallet check + --wallet @owing")
+	putBack()
+	if _, err := d.try("", "wallet check + --wallet @owing"); !errors.Is(err, wallet.ErrStale) {
+		t.Errorf("a copy from before an owed mark gives %v", err)
+	}
+
 	// A sale needs no one coordinator.
 	other := d.run("", "wallet create + --no-passphrase --wallet @other")["address"].(string)
 	sale := give(other)

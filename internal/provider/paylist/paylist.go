@@ -186,7 +186,7 @@ func (l layout) checkTotal(r row, sum uint64, format Format) error {
 	if given == "" && len(r.cells) < len(l.headings.cells) {
 		given = r.cell(slices.IndexFunc(r.cells, isNumber))
 	}
-	if split, _ := l.mayBeSplit(r, format); split && (l.amount+1 == l.reference || l.headings.cell(l.amount+1) == "") { // which nobody adds up
+	if split, _ := l.mayBeSplit(r, format); split && !mayBeAddedUp(l.headings.cell(l.amount+1)) {
 		given += "," + r.cell(l.amount+1)
 	}
 	if stated, err := format.amount(given); given != "" && (err != nil || stated != sum) {
@@ -194,6 +194,14 @@ func (l layout) checkTotal(r row, sum uint64, format Format) error {
 	}
 	return nil
 }
+
+// mayBeAddedUp is false of a column that has no heading, or is headed as one of references or other text.
+func mayBeAddedUp(heading string) bool {
+	words := wordsOf(heading)
+	return heading != "" && (len(words) == 0 || !slices.Contains(textHeadings, words[len(words)-1]))
+}
+
+var textHeadings = append([]string{"note", "notes", "comment", "comments", "remark", "remarks", "name", "id", "code", "purpose", "details", "text", "message"}, headings["reference"]...)
 
 var isTotal = regexp.MustCompile(`(?i)^(grand )?(total|sum)s?:?$`)
 

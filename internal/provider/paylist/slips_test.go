@@ -110,3 +110,13 @@ func TestATotalOrAColumnOfWordsShowsASplitAmount(t *testing.T) {
 		"address,amount,reference,note\nANN,500,wages,may\nBOB,1250,250,000\n":      "line 3: its amount may be",
 	})
 }
+
+func TestASplitTotalShowsUnderAnyColumnOfText(t *testing.T) {
+	const lines = "\nANN,1,250\nBOB,2,500\nTotal,3,750\n"
+	for _, heading := range []string{"note", "Comments", "Employee ID", "memo,reference"} {
+		wantRefusals(t, map[string]string{"address,amount," + heading + lines: "line "})
+	}
+	if list, err := Parse(named.Replace("address,amount,miles"+lines), Format{}, money.Owner{}); err != nil || list.Total != 3 {
+		t.Errorf("a list that adds up two columns pays %d: %v", list.Total, err)
+	}
+}
