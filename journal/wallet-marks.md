@@ -68,3 +68,5 @@ In one of its two runs with no fault, 34 payments took up to 2.1 s.
 - **Cost.** A busy store sends a few marks a second, whatever its rate. A merchant with a store of its own sends one for each sale. If all 300,000 did, the cluster would carry three times its payments and its history. Owners in a bank's store add almost nothing.
 - **One site's word** serves for a mark, but for 16 at will and then one in 30 s. Asking two would nearly double a busy store's wait.
 - **While marks fail,** calls stop waiting for them, and `Maintain` tries each second. Refusing the sale instead would let any one shard stop every sale.
+
+We have since accepted that cost: [a sale now fails for want of a mark](bugs/1000-machine-is-put-back.md#a-third-fix).

@@ -192,8 +192,11 @@ func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeReq
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
-func (handler) getRequest(_ context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
+func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
 	r, err := w.Request(in.Reference)
+	if r.Paid() && !r.Doubtful && !h.forCommands { // which is how a posted receipt's sale is reported
+		r.Doubtful, err = w.markEarlierSales(ctx, h.cluster)
+	}
 	return &walletapi.GetRequestResponse{Request: requestMessage(r)}, err
 }
 

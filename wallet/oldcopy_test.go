@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
@@ -108,4 +109,22 @@ func TestAnOldCopyPreparesNoSecondOrderUnderAKey(t *testing.T) {
 	old := w.snapshot(t)
 	must(w.PrepareRedeem(t.Context(), l, 5, time.Hour, wages))
 	wantErrorIs(t, errorOf(old().PrepareRedeem(t.Context(), l, 5, time.Hour, wages)), wallet.ErrMaybePaid)
+}
+
+func TestTheServiceShowsNoRequestAsPaidBeforeItsMarkHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		sale := l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 1, 7)[0]
+		l.before = away
+		w.Receive(t.Context(), l, sale)
+		for _, want := range []string{"unavailable", sale.Coin.Payment.String()} {
+			body := strings.NewReader(`{"owner": "default", "reference": "tea"}`)
+			call, answer := httptest.NewRequest("POST", "/"+walletapiconnect.WalletServiceName+"/GetRequest", body), httptest.NewRecorder()
+			call.Header.Set("Content-Type", "application/json")
+			if w.store.Handler(l, wallet.ServiceOptions{}).ServeHTTP(answer, call); !strings.Contains(answer.Body.String(), want) {
+				t.Errorf("it gives %s, and not %s", answer.Body, want)
+			}
+			l.before = nil
+		}
+	})
 }

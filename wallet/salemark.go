@@ -49,6 +49,20 @@ func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
 	return nil
 }
 
+// markEarlierSales is for a call that reports a sale which another has saved. A store that has just been opened may have died before that one's mark.
+// doubtful says that another copy has gone further, while some change here had no mark.
+func (w *Wallet) markEarlierSales(ctx context.Context, c Cluster) (doubtful bool, _ error) {
+	f := w.store.fence
+	unmarked, err := read(w, func(a account) bool { return a.tx.Get(a.key(unmarkedTable)) != nil })
+	if unmarked = unmarked || f.shown.Load() < f.changes.Load(); err != nil || !unmarked && f.shown.Load() > 0 {
+		return false, err
+	}
+	if err = w.markSale(ctx, c); errors.Is(err, ErrStale) {
+		return unmarked, nil
+	}
+	return false, err
+}
+
 // finishSale follows the commit of a sale, and fails unless it may be reported. If another copy turns out to
 // have gone further, and so may have made the same sale, it calls doubt, unless an earlier call may have reported the sale.
 func (w *Wallet) finishSale(ctx context.Context, c Cluster, coin money.Coin, key callerKey, repeated bool, doubt func(account)) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 

@@ -22,7 +22,7 @@ The store leaves [marks](../wallet-marks.md) at the cluster, and looks for a lat
 ## Tests
 
 `TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain`, `TestTwoMirrorsOnTwoMachinesDoNotBothSell`, and the rest of `wallet/fence_test.go`.
-`TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice` and `TestAnOldCopyListsNoPaidRefundAsOwed` show what is left, and fail.
+`TestAnOldCopyListsNoPaidRefundAsOwed` shows the last, and fails.
 
 ## Cost
 
@@ -51,3 +51,14 @@ The command `refunds` looks for marks before it calls one owed (`TestAShopsComma
 Calling all of them doubtful would be worse: that tells the merchant to pay the address, and the refund would later be listed as owed. `PayRefund` always looks.
 
 A second reader's report: "Ran. On a healthy cluster, one caller's short deadline stopped other calls from waiting for marks, and a machine that was put back sold twice; that was mended, and the script now holds. Three minutes of mixed calls under kills and pauses left the books agreeing."
+
+## A third fix
+
+A sale is now reported only once the cluster has a twin of its mark. It waits for up to 25 s, and then says to try again. A call with no key leaves a row that one repeat takes. If the mark's look finds a later copy, the sale is doubtful.
+The service's `GetRequest` waits likewise. Sending the mark before saving the sale would have needed a second mark afterwards, for a copy from between the two.
+The tests are in `wallet/salemark_test.go`, and `TestTheServiceShowsNoRequestAsPaidBeforeItsMarkHasArrived`.
+
+The cost is availability. A store makes no sale while both twins need groups that are away, while it reaches only one site, or while its limit is too low for a look and a mark in 20 s.
+Marks are left in order, so one that is stuck holds up the store's sales until the next expiry, which is up to half a window.
+
+What is left: a payment is reported without its mark, since it has settled by then. Reads with no cluster show a sale as soon as it is saved (`TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` fails).

@@ -23,7 +23,7 @@ The wallet cannot tell an unfinished or unreachable mirror from one that has the
 
 ## What is left
 
-An old mirror that cannot be looked at may be in use by another copy, and a replaced mirror is promised to be refused. `TestOldMirrorThatCannotBeLookedAtIsNotTakenForGone` requires that refusal, so it stays.
+An old mirror that cannot be looked at may be in use by another copy, and a replaced mirror is promised to be refused. `TestOldMirrorThatCannotBeLookedAtIsNotTakenForGone` requires that refusal, so it stays (`TestANewMirrorIsStartedThoughTheOldOnesFailedDiskIsMounted` fails).
 
 Files still never shrink. That breaks no promise, and no fix has been tried. `wallet mirror NEW-FILE` and `wallet passphrase` write files that have only the present rows.
 

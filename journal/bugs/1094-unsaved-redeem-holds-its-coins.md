@@ -22,3 +22,8 @@ One field in the commands' call `Maintain`. The coins stay held if the wallet's 
 ## Attack
 
 A second reader's report: "Only read; found nothing."
+
+## What is left
+
+To the wallet, a command that was killed before it wrote is a Go program that keeps its order in memory, whose coins are promised to be left alone. `TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid` fails.
+The command could write its file before the wallet holds the coins, but a kill would then leave a sound order with no hold.

@@ -10,7 +10,7 @@ Mended as far as reading showed. 2027-01-09. All three of CI's plans failed on a
 | It copied a paused replica's files 100 ms after the signal. A rename that ended later could fail the copy, and the run. | It waits until every thread has stopped. |
 | A stall between two readings of the clock passed for a jump of the clock. | It reads once. |
 
-`independent/slow_test.go` has a test for each of the first three. The last two have none.
+The tests of the first three are `TestTheTestersTimeToKillAndStartReplicasIsPartOfTheOutage`, `TestTheStatusInCalmWaitsForALateFirstSample` and `TestAStreamIsUsedSoonAfterItIsHeardAgain`. The last two have none.
 
 A second reader found two more changes laxer than the old check, and they were undone. One asked for statuses in calm until one was healthy, which let a cluster be degraded for two minutes.
 The other gave a status that said "settling" the check's own lateness, with no cap. So a slow machine can still fail rule 15, if its one status in calm is degraded, or if the check reads a confirmation late.

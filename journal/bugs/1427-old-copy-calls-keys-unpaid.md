@@ -16,7 +16,7 @@ Each now does both, and gives `ErrMaybePaid` or `data_loss`.
 
 ## Tests
 
-`wallet/oldcopy_test.go`.
+`TestAnOldCopyThatLacksASaleDoesNotCallItsRefundUnpaid`, `TestCancellingAnOldCopysSecondTryDoesNotCallItsKeyUnpaid`, `TestAnOldCopysServiceCallsNoLostOwnersKeyOrHalfKnownListUnpaid`.
 
 ## Cost
 

@@ -25,4 +25,10 @@ One more question in each half window that has a mark. A payment that is made in
 ## Attack
 
 A second tester made a store under a fast clock, and copied it before its first call. The copy misses the marks from before the time at which it thinks that it was made.
-That is open (`TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice` fails). Any later mark shows the copy. Looking back a day would narrow it, and by our sums cost every new store's first call six seconds.
+Any later mark shows the copy. Looking back a day would narrow it, and by our sums cost every new store's first call six seconds.
+
+## A later fix
+
+A new store saves its host's boot and uptime. Its first look begins at its making only if the cluster's time, less the uptime since, agrees with that date. Otherwise it covers all 35 days, and saves where it began.
+The tests are in `wallet/uptime_linux_test.go`. The cost is up to 100 s, once, for a store that is first used after a reboot, on another host, or was made under a clock that was over a minute wrong.
+Hosts with no `/proc` still go by their clocks. We could not run one.

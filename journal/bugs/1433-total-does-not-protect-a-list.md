@@ -25,3 +25,8 @@ Such a reference needs quotes. A split total still passes if the next column has
 ## Attack
 
 A second reader's report: "Reran the finder's script, which holds."
+
+## A later fix
+
+A total is also read with the next cell under any heading of text, such as `note` or `Employee ID` (`TestASplitTotalShowsUnderAnyColumnOfText`).
+Under other headings, a split total passes only if the parts before the commas add up. Then the parts after them do too, so the file is a sound list with two totals, which 1bac1a95 pays.

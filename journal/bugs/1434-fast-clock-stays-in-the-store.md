@@ -25,3 +25,8 @@ One more row is read in each change. An `accept` with no `check` before it still
 ## Attack
 
 A second tester put the clock right between `check` and `accept`, and a key from that time paid twice. After a check under a fast clock, the wallet now doubts all until it next hears the cluster's time.
+
+## A later fix
+
+Nothing that is lost lies in the future. So a wallet that was accepted without the cluster's time now moves its doubt back to that time when it first hears it, and doubts the sales that are dated later
+(`TestAnAcceptUnderAFastClockRefusesNoLaterKey`). A payment that is made just after a step forward still waits: the client cannot tell that step from a machine that has slept.

@@ -26,3 +26,8 @@ The wallet keeps each receipt's digest, and asks about its payment.
 
 A coin that an earlier release took has no digest, and a payment's id does not give one, so the cluster cannot be asked. If another copy or a phone may have spent it, `recheck` now calls it doubtful,
 and it first looks for marks (`TestRecheckOnlyDoubtsASaleOfAnEarlierReleaseThatALaterCopyMayHaveSpent`). Its request is still marked as unpaid.
+
+## A third fix
+
+The receipt has the digest. Showing it again now saves that, and undoes the doubt if the payment stands. Before, the wallet answered that the payment was lost (`TestItsReceiptEndsTheDoubtOverASaleOfAnEarlierRelease`).
+Until then the store and all the cluster's answers are those of a lost sale, whose request must be marked as unpaid (`TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid` fails).

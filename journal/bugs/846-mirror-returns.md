@@ -31,3 +31,4 @@ A second tester found no wallet that was falsely stale. The old mirror still sel
 
 A store that has lost history, as any stand-in has, now sends marks even with no mirror (`TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale`).
 A stand-in of an earlier release cannot be found: its sales changed nothing at the cluster, or in any file that the returning mirror knows of.
+`TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice` shows that, and fails.

@@ -34,3 +34,8 @@ A second tester only read it.
 A store now saves when the lead is due to end, at any call that reaches the cluster, and judges later receipts by that (`TestAPayeeThatHasHeardOfALeadCallsNoPromptPaymentLate`).
 After a restore, `recheck` is such a call. The failing test is now of a payee that makes none during the lead, to whom the receipt is the same as one for a late payment.
 The cost is that a request which expired before the lead ended may count a payment as in time that is late by the lead and a window.
+
+## A third fix
+
+The cluster does remember a restore, as the expiries at which it calls unknown payments lost. Before it calls a payment late by less than a window, the payee now asks about up to 25 such expiries (`TestAPayeeThatNeverHeardOfARestoresLeadCallsNoPromptPaymentLate`).
+For twelve windows after a restore, a payment that is late by less than a window may so count as in time. The failing test is now only of a lead from three wrong clocks, which leaves no trace.
