@@ -33,12 +33,26 @@ type obliging struct{}
 
 func (obliging) Info() client.Info { return client.Info{AdmissionWindow: 5 * time.Minute} }
 
-func (obliging) Submit(context.Context, []byte) (client.Result, error) {
+// marks has the refs of the wallets' marks, which even this cluster rejects.
+var marks sync.Map
+
+func (obliging) Submit(_ context.Context, raw []byte) (client.Result, error) {
+	var p money.Payment
+	if ref := must(p.Decode(raw)); p.Inputs[0].Output == p.Outputs[0] && p.Outputs[0].Value == 1 {
+		marks.Store(ref, true)
+		return client.Result{Reason: api.Reason_REASON_INPUT_ABSENT}, nil
+	}
 	return client.Result{Reason: api.Reason_REASON_SETTLED}, nil
 }
 
 func (obliging) Outcomes(_ context.Context, refs ...money.Ref) ([]client.Result, error) {
-	return slices.Repeat([]client.Result{{Reason: api.Reason_REASON_SETTLED}}, len(refs)), nil
+	results := slices.Repeat([]client.Result{{Reason: api.Reason_REASON_SETTLED}}, len(refs))
+	for i, ref := range refs {
+		if _, isMark := marks.Load(ref); isMark {
+			results[i].Reason = api.Reason_REASON_INPUT_ABSENT
+		}
+	}
+	return results, nil
 }
 
 func (obliging) Coins(_ context.Context, coins ...money.Coin) ([]api.CoinState, error) {
