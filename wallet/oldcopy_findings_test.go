@@ -3,10 +3,14 @@
 package wallet_test
 
 import (
+	"context"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -59,5 +63,42 @@ func TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived(t *testing.T) {
 		if wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale))); must(w.Request("tea")).Paid() {
 			t.Error("it is shown as paid")
 		}
+	})
+}
+
+// A ledgerWithoutMarks lacks the shards that marks need.
+type ledgerWithoutMarks struct{ *ledger }
+
+func (l ledgerWithoutMarks) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	var p money.Payment
+	if must(p.Decode(raw)); p.Outputs[0].Owner != stranger {
+		return client.Result{}, errLost
+	}
+	return l.ledger.Submit(ctx, raw)
+}
+
+// wantPaidOnce has a wallet pay a key, and then its copy, which no spent coin gives away.
+func wantPaidOnce(t *testing.T, l *ledger, first wallet.Cluster, w testWallet, copied func() testWallet) {
+	coins := maps.Clone(l.unspent)
+	w.Pay(t.Context(), first, stranger, 1, wages)
+	maps.Copy(l.unspent, coins)
+	if copied().Pay(t.Context(), l, stranger, 1, wages); heldBy(l, stranger) != 1 {
+		t.Errorf("the payee of 1 has %d", heldBy(l, stranger))
+	}
+}
+
+// Bug 1000. A payment is promised to wait only for the shards that it touches.
+func TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+	wantPaidOnce(t, l, ledgerWithoutMarks{l}, w, w.snapshot(t))
+}
+
+// Bug 1764. A busy store looks for marks about once a second.
+func TestTwoBusyCopiesDoNotBothPayAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		wantPaidOnce(t, l, l, w.snapshot(t)(), func() testWallet { return w })
 	})
 }
