@@ -26,3 +26,7 @@ A busy store that is lost after a payment has left, and before its mark has, lea
 ## Attack
 
 A second tester saw that one caller with a short deadline made the marks count as failing, so that sales did not wait for theirs. It no longer does (`TestOneImpatientCallerDoesNotStopTheMarks`).
+
+## A later run
+
+At 300 a second over the reference network, on three cores, 2 of 6,000 payments took over 2 s as two sites vanished, and at most 2.07 s. Both had waited for another's change. The rest took at most 1.44 s if they had not.
