@@ -192,8 +192,11 @@ func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeReq
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
-func (handler) getRequest(_ context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
+func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
 	r, err := w.Request(in.Reference)
+	if r.Paid() && !r.Doubtful && !h.forCommands { // which is how a posted receipt's sale is reported
+		r.Doubtful, err = w.markEarlierSales(ctx, h.cluster)
+	}
 	return &walletapi.GetRequestResponse{Request: requestMessage(r)}, err
 }
 
@@ -279,7 +282,7 @@ func (h handler) getListProgress(ctx context.Context, w *Wallet, in *walletapi.G
 }
 
 func (h handler) getPayment(ctx context.Context, w *Wallet, in *walletapi.GetPaymentRequest) (*walletapi.GetPaymentResponse, error) {
-	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+	if err := w.lookIf(ctx, h.cluster, callerKey{Name: normalName(in.Key)}.isNew); err != nil {
 		return nil, err
 	}
 	p, err := w.PaymentFor(in.Key)
@@ -291,7 +294,7 @@ func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequ
 		p, err := w.Cancel(ctx, h.cluster, idFrom(in.Id))
 		return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
 	}
-	if err := w.lookIfUnknown(ctx, h.cluster, callerKey{Name: normalName(in.Key)}); err != nil {
+	if err := w.lookIf(ctx, h.cluster, callerKey{Name: normalName(in.Key)}.isNew); err != nil {
 		return nil, err
 	}
 	p, err := w.PaymentFor(in.Key)

@@ -3,9 +3,14 @@
 package wallet_test
 
 import (
+	"context"
+	"maps"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -32,22 +37,68 @@ func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {
 	}
 }
 
-// A sale does not wait for a shard that its coin does not need.
-func TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice(t *testing.T) {
+// Bug 846. That release's sale changes nothing at the cluster, or on the returning store's machine.
+func TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice(t *testing.T) {
 	l, w := newLedger(), mirrored(t)
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	l.before = away
+	returning, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+	w.store.SendNoMarks()
 	must(w.Receive(t.Context(), l, sale))
-	l.before = nil
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	wantErrorIs(t, errorOf(returning().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 }
 
-// The copy has never heard the cluster's time, and looks for marks only from when it thinks that it was made.
-func TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice(t *testing.T) {
+// Bug 811. Until the receipt is shown again, the store and the cluster's answers are the same as for a sale that is lost.
+func TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid(t *testing.T) {
+	shop, restored, _ := soldByAnEarlierReleaseAndSpent(t)
+	if recheck(t, shop, restored); !must(shop.Request("tea")).Paid() {
+		t.Error("the request is unpaid")
+	}
+}
+
+// Bug 1000. The sale must be saved before its mark is sent, and [wallet.Wallet.Request] has no cluster to ask.
+func TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		sale := l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 1, 7)[0]
+		l.before = away
+		if wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale))); must(w.Request("tea")).Paid() {
+			t.Error("it is shown as paid")
+		}
+	})
+}
+
+// A ledgerWithoutMarks lacks the shards that marks need.
+type ledgerWithoutMarks struct{ *ledger }
+
+func (l ledgerWithoutMarks) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	var p money.Payment
+	if must(p.Decode(raw)); p.Outputs[0].Owner != stranger {
+		return client.Result{}, errLost
+	}
+	return l.ledger.Submit(ctx, raw)
+}
+
+// wantPaidOnce has a wallet pay a key, and then its copy, which no spent coin gives away.
+func wantPaidOnce(t *testing.T, l *ledger, first wallet.Cluster, w testWallet, copied func() testWallet) {
+	coins := maps.Clone(l.unspent)
+	w.Pay(t.Context(), first, stranger, 1, wages)
+	maps.Copy(l.unspent, coins)
+	if copied().Pay(t.Context(), l, stranger, 1, wages); heldBy(l, stranger) != 1 {
+		t.Errorf("the payee of 1 has %d", heldBy(l, stranger))
+	}
+}
+
+// Bug 1000. A payment is promised to wait only for the shards that it touches.
+func TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice(t *testing.T) {
 	l, w := newLedger(), mirrored(t)
-	l.elapsed = -2 * time.Hour
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	must(w.Receive(t.Context(), l, sale))
-	l.elapsed = time.Hour
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+	wantPaidOnce(t, l, ledgerWithoutMarks{l}, w, w.snapshot(t))
+}
+
+// Bug 1764. A busy store looks for marks about once a second.
+func TestTwoBusyCopiesDoNotBothPayAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		wantPaidOnce(t, l, l, w.snapshot(t)(), func() testWallet { return w })
+	})
 }
