@@ -69,3 +69,26 @@ func TestAReplicaThatIsMostlyStoppedMeasuresItsRoundTrips(t *testing.T) {
 		t.Errorf("it calls for %v", s.view.Own.MajorityTrip)
 	}
 }
+
+// Bug 1345.
+func TestSlowLinksThatAreJustOverDelayNoFailover(t *testing.T) {
+	if took := standsAfterSlowLinks(5 * time.Second); took > timing.Failover {
+		t.Errorf("it stood after %v", took)
+	}
+}
+
+func TestLinksThatKeepFreezingAreAllowedForInBetween(t *testing.T) {
+	s := newRig(1)
+	quick := s.trips
+	for range 2 {
+		for site := range s.trips {
+			s.trips[site] = 2 * time.Second
+		}
+		s.pass(time.Second)
+		s.trips = quick
+		s.pass(steadyTime - time.Second)
+	}
+	if s.Slack() == 0 {
+		t.Error("the next freeze would cost a leader")
+	}
+}

@@ -10,16 +10,35 @@ import (
 
 // Every timeout that waits for another site follows one measured time: the round trip of the quickest majority, and a write.
 // Each replica tells its own in its heartbeats, and all go by the least, since that one could lead promptly. A long one fades
-// steadily, and is forgotten once there has been none for steadyTime.
+// steadily, and is forgotten once the spell of long ones is over.
 //
 // The timeouts of this package suit round trips of up to a little over electionTimeout, and writes within the allowance.
 // With longer ones every leader would be unseated before it had answered anybody, so slack is added to them.
 // A silence gets none for slow disks, since heartbeats wait for no disk.
 type slack struct {
 	peak, peakAt  time.Duration // of our own round trips
-	longAt        time.Duration // when ours last called for slack
+	spell         spell         // of ours that called for slack
 	trip, write   time.Duration // of the group
 	agreed, disks time.Duration // what those two call for
+}
+
+// A spell is a run of long round trips, each within steadyTime of the last. Links that freeze are quick in between, and each
+// freeze looks like a dead leader. So a spell is over only once the links have been quick for far longer than at any time during it.
+type spell struct {
+	lastAt time.Duration
+	lull   time.Duration // the longest time between two of them
+}
+
+func (s *spell) add(now time.Duration) {
+	if s.lull = max(s.lull, now-s.lastAt); s.lull > steadyTime || s.lastAt == 0 {
+		s.lull = 0
+	}
+	s.lastAt = now
+}
+
+// isOver is told the longest round trip, since the next long one would take that time to show.
+func (s *spell) isOver(now, trip time.Duration) bool {
+	return now-s.lastAt > min(2*s.lull+trip, steadyTime)
 }
 
 // suitedTrip is the longest round trip that calls for no slack.
@@ -79,9 +98,9 @@ func (s *slack) sample(v *Input, stalledAt time.Duration) {
 			trip = max(trip, trips[i])
 		}
 		if trip > suitedTrip {
-			s.longAt = v.Now
+			s.spell.add(v.Now)
 		}
-		over := s.own(v.Now) > suitedTrip && v.Now-s.longAt > steadyTime
+		over := s.own(v.Now) > suitedTrip && s.spell.isOver(v.Now, s.peak)
 		if trip = min(trip, suitedTrip+maxSlack/2); trip > s.own(v.Now) || over {
 			s.peak, s.peakAt = trip, v.Now
 		}
