@@ -18,7 +18,8 @@ import (
 // It also adds work for the very two followers on which commits wait. If their processors are busy, the group then carries less than its
 // usual load. So it is not done after a sound leader has handed over either, whose small backlog any link soon clears.
 
-// Entries are passed on for leastPassing into a term, and then while the leader's link has a queue of fullLink, up to mostPassing.
+// Entries are passed on for leastPassing into a term, and whenever the leader's link has a queue of fullLink, up to mostPassing.
+// The later there is still a queue, the less room the link has. So each one has them passed on for as long again as the term has lasted.
 const leastPassing, mostPassing, fullLink = timing.GiveUp, 3 * timing.Recover, timing.Tick / 2
 
 // passing says whether a term's entries are passed on.
@@ -35,14 +36,14 @@ func newPassing(v *peers.Table) passing {
 // due is false while nothing commits, since those who pass entries on may be the cause.
 func (p *passing) due(n *Node) bool {
 	v := n.Table
-	if n.hard.Term == n.calmTerm || v.Now >= min(p.until, n.roleAt+mostPassing) {
+	if n.hard.Term == n.calmTerm || v.Now >= n.roleAt+mostPassing {
 		return false
 	}
 	if v.FollowerTrip() > p.idleTrip+fullLink {
-		p.until = max(p.until, v.Now+peers.CalmInterval)
+		p.until = max(p.until, 2*v.Now-n.roleAt)
 	}
 	p.backlog = p.backlog || n.tail.bytes(n.hard.Commit, n.tail.lastIndex()) > n.ChunkBytes
-	return p.backlog && v.Now-max(n.pushed.addedAt, n.roleAt) <= 2*timing.RoundTrip
+	return p.backlog && v.Now < p.until && v.Now-max(n.pushed.addedAt, n.roleAt) <= 2*timing.RoundTrip
 }
 
 // A parcel is entries that are about to be sent to a follower.
