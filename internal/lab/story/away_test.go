@@ -94,3 +94,34 @@ func TestALeaderWhoseArchiveIsAwayMakesWay(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1640.
+func TestALossyLeaderMakesWayThoughArchivesAreAway(t *testing.T) {
+	for _, firstAway := range []protocol.Site{0, 1} {
+		var leaky protocol.SiteSet
+		r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+		home := protocol.Node{Role: protocol.Coordinator}
+		for range 11 {
+			r.expect(r.swapAt(home), protocol.InputAbsent)
+			r.World.Run(30 * time.Second)
+		}
+		r.leaks = map[protocol.Node]func() protocol.SiteSet{home: func() protocol.SiteSet { return leaky }}
+		for site := range protocol.Site(protocol.Sites) {
+			r.mount = func(dir storage.FS) storage.FS { return awayDir{dir, new(site >= firstAway)} }
+			r.Host(home.At(site)).Kill()
+			if err := r.Host(home.At(site)).Start(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.Latency = func(_, _ protocol.Node) time.Duration { return 20 * time.Millisecond } // so that the leader mostly has work
+		if r.World.Run(time.Minute); !r.member(home).Leads() {
+			t.Fatal("the first site does not lead")
+		}
+		leaky = protocol.SetOf(1, 2, 3, 4)
+		for began := r.Now(); r.member(home).Leads(); r.submit(r.swapAt(home)) {
+			if r.Now()-began > 2*time.Second {
+				t.Fatalf("with archives away from site %s on, the lossy leader stays", firstAway)
+			}
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 // Files is the section that package directory fills in.
 type Files struct {
 	Whole    bool // it has all of a checkpoint, and knows of no damage and no dispute
-	Filling  bool // it may lack some of the archive
+	Filling  bool // it may lack some of the archive, or is a voter whose archive is away
 	Loading  bool // it is building its machine from a checkpoint
 	Fetching bool // parts of a peer's checkpoint have lately arrived
 
