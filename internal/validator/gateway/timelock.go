@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/protocol/siteclock"
 	"kestrel.example/kestrel/money"
 )
 
@@ -20,8 +21,8 @@ func (g *Gateway) locked(p *money.Payment) bool {
 	}
 	t, window := &g.config.Cluster.Map().Topology, g.config.Cluster.Genesis.AdmissionWindowSeconds
 	now, opens := time.Now().Unix(), latestLock(p)-window
-	lead, mostLead := int64(g.config.Core.ClockLead()/time.Second), int64(len(t.Restores)+1)*window
-	if opens <= now || lead >= mostLead || opens >= t.LastRestore().Time+mostLead*timing.CatchUpFactor {
+	lead := int64(g.config.Core.ClockLead() / time.Second)
+	if mostLead, until := siteclock.RestoredLead(t, window); opens <= now || lead >= mostLead || opens >= until {
 		return false
 	}
 	return p.Expiry+expiredAfterSeconds > now+lead // or else its coordinator can no longer admit it, and has its final answer
