@@ -35,12 +35,12 @@ func TestNoStepAmidLossWaitsForItsWindows(t *testing.T) {
 	}
 }
 
-// Bug 1346.
-func TestAFlippedBitInTheBytesInFlightStopsNoPayments(t *testing.T) {
+// Bug 1346. A payment that would wait long is refused.
+func TestAFlippedBitInTheBytesThatWaitRefusesNoPayments(t *testing.T) {
 	r := warmRig(1)
 	q := r.senders[0]
-	q.paths[0].flying ^= 1 << 40
-	if r.offer(1000, 10*time.Second); q.Holding() && q.Short() == 0 {
-		t.Error("payments wait, and the leader does not make way")
+	q.bytes ^= 1 << 40
+	if r.offer(1000, 10*time.Second); q.Empty() && q.Bytes() > 0 {
+		t.Errorf("an empty queue counts as %d bytes", q.Bytes())
 	}
 }
