@@ -35,8 +35,8 @@ func TestNoStepAmidLossWaitsForItsWindows(t *testing.T) {
 	}
 }
 
-// Bug 1346. A payment that would wait long is refused.
-func TestAFlippedBitInTheBytesThatWaitRefusesNoPayments(t *testing.T) {
+// Bug 1346. The leader judges by those bytes whether it is overloaded.
+func TestAFlippedBitInTheBytesThatWaitIsPutRight(t *testing.T) {
 	r := warmRig(1)
 	q := r.senders[0]
 	q.bytes ^= 1 << 40
