@@ -45,3 +45,8 @@ So no small change would help. It is not shown that no design could pass this te
 
 With [anchors](../anchors.md) a killed replica votes at once, and the test passed at its one seed. That was luck: doubt lasted over 30 s in 19 of 30 seeds, and 5 to 29 s in the rest.
 The longest was 32.5 s, so it now ends half a second after the last kill. The test tries ten seeds, and is still expected to fail.
+
+## 2027-01-09: another reading
+
+The argument holds for any system that has a leader. The test's leaders live for at most 20 ms, less than a round trip between real sites, so one that is struck commits nothing, and the fault lasts 32 s.
+A payment settles only when the fault rests, with two replicas down, in all its groups in turn. It does not hold for a protocol with no leader, or one that draws its leader after the votes: such a fault would not know whom to strike. That would replace Raft.

@@ -29,3 +29,5 @@ That read. While the preferred site's archive is away, it holds back the return 
 ## Attack
 
 A second reader's report: "Ran on real processes, built with shorter volumes. Taking all five archives away cost one change of leader, and a leader that then lost 15% of its packets stayed for all 30 s in two runs, where without the fix it handed over in 2 s; payments went on, and at 25% it was evicted in 3 s. By reading, each probe also drops a whole volume from the page cache."
+
+[Bug 1640](1640-away-archives-hide-a-lossy-leader.md) mends the lossy leader.

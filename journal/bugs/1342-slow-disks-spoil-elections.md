@@ -36,6 +36,8 @@ While three disks are slow, one that really hangs is passed over later.
 With one round of voting, a failover and a payment take about eight times the longest sync. So syncs of about 4 s pass 30 s. A confirmation needs a sync, so some slowness passes it in any system.
 `TestDoubtEndsInTimeThoughEverySyncTakesManySeconds` is expected to fail.
 
+A second reader notes that this is no floor of every system at the test's 8 s: an election and one commit are two syncs, or 16 s. It is one for a design that elects, commits a first entry, and then logs at a coordinator and at a shard in turn.
+
 ## Attack
 
 Nobody has attacked the fix yet.

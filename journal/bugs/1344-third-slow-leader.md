@@ -23,3 +23,9 @@ A coordinator that delivers too little still makes way. `TestAThirdSlowLeaderIsR
 ## Attack
 
 Nobody has attacked the fix yet.
+
+## A second reading
+
+The two tests give a replica the same input and demand opposite answers, so no code passes both. But that proves less than it seems: five seconds are promised, and a limit on elections is not. To keep the third leader is a choice, and the promise is missed.
+We built patience that ends after three seconds. With 450 ms added to whoever leads, and one payment at a time, waits were no longer than before (2.0 to 2.6 s against 2.4 to 2.6), but no more leaders changed either, so that run shows little.
+It was not timed under load. It contradicts `TestPatienceWithAThirdLeaderEnds`, and we did not keep it.

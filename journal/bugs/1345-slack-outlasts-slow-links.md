@@ -14,10 +14,14 @@ It is forgotten once there has been no long one for ten seconds, as a host's noi
 
 A spell of very slow links can cost a leader as it begins. That now also holds for one that comes 10 to 30 s after the last.
 
+## The last ten seconds
+
+Only links that freeze, and are quick in between, need so long a memory. A spell is now over after one of its own round trips, and twice the longest quick time within it, up to those ten seconds.
+`TestSlowLinksThatAreJustOverDelayNoFailover` fails without that, and `TestLinksThatKeepFreezingAreAllowedForInBetween` holds the memory. The cost is that a second freeze, and not only the first, can cost a leader.
+
 ## What is left
 
-Those ten seconds. Links that freeze for seconds at a time are quick in between, and each freeze looks like a dead leader. So a group that is to keep its leader there must remember them for a while.
-`TestSlowLinksThatAreJustOverDelayNoFailover` is expected to fail.
+Within one slow round trip of the spell, or up to ten seconds of repeated freezes, a dead leader looks just like the next delay. `TestLinksThatHaveJustStoppedFreezingDelayNoFailover` is expected to fail. Nothing has changed for slow disks.
 
 ## Attack
 

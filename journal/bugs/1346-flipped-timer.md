@@ -10,13 +10,15 @@ A leader's timers and counters are summed between its steps, so a flip during a 
 
 A `pace.Timer` whose last time is in the future is due. That covers batches, replies and ticks, in every kind of node. `TestNoFlippedBitStopsATimer` flips each bit, and 28 of them fail without the fix.
 
+A path that has no flights now has no bytes in flight. Of a path's numbers, only that one stopped payments (`TestNoFlippedBitOfAPathStopsPayments`, `TestAFlippedBitInTheBytesInFlightStopsNoPayments`).
+
 ## Cost
 
 None.
 
 ## What is left
 
-Counters, and times that are not in such a timer. Each would need a second copy; see [bug 1171](1171-faults-of-replicas-that-stay-open.md). `TestAFlippedBitInTheBytesInFlightStopsNoPayments` is expected to fail.
+Other counters, and times that are not in such a timer. Each would need a second copy; see [bug 1171](1171-faults-of-replicas-that-stay-open.md). `TestAFlippedBitInTheBytesThatWaitIsPutRight` is expected to fail.
 
 ## Attack
 

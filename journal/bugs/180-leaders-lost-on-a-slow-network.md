@@ -50,3 +50,8 @@ The first three rows took 14.7 s in the trace. The rest is calculated. So no tim
 We built the one round that elections can spare. On slow links, the first in turn asked for votes at once if all heartbeats already showed no leader and no longer log.
 In 20 seeds the mean wait fell from 34.2 to 31.7 s, and 19 still passed 30 s, where all had. That ends no miss, and would let old heartbeats unseat a leader, so we did not keep it.
 After the election, the inquiry and the retry alone take 19 s.
+
+## 2027-01-09: another reading
+
+The test's seed now takes 36.5 s. The table is a floor of this design, and not of every system: one group that held all coins would need no inquiry and no retry, and about 19 s.
+To send the hashes with the inquiry would save one of those two rounds, or 7.8 s, which with the election above would do. But an inquiry is for a whole batch, and a new leader has only the payments that are sent again. It is not built.

@@ -57,3 +57,7 @@ A load that lasts, and that the rating allows but the links do not, still costs 
 
 `TestALastingLoadThatOnlyTheRatingAllowsCostsNoLeader` shows the one hand-over, and is expected to fail. It needs a step from idle: from a steady load, five seconds of twice what the links carry cost none.
 A leader that was idle cannot tell that all links are too small from its own having thinned, which `TestALeaderThatBecameThinWhileItWasQuietIsReplaced` makes it act on. Only a change of leader shows which it is.
+
+## A second reading
+
+That holds for a leader that only watches. One that kept testing its followers' links could tell, but would have to fill them while idle. In the test's run the hand-over costs no eviction. No promise forbids it, and no system keeps two seconds for long at twice what its links carry.

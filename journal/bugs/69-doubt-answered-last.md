@@ -56,3 +56,6 @@ At 200 to 4,000 payments a second, with the load going on, falling or ending, ev
 ## 2027-01-09
 
 `TestPaymentsThatCameDueInAnOutageAreAnsweredInTime` shows the backlog that is calculated above (K91), and is expected to fail.
+
+A second reader checked it. That test's load is 0.68 of the capacity, so an outage of T leaves work for 0.68 T even if all new payments are stopped. Beyond 44 s no order meets 30 s.
+For shorter outages the argument fails: oldest first would, at the price of delaying new payments, which are promised two seconds.

@@ -43,3 +43,6 @@ Random faults then showed a case in which a group still waits for the load. That
 
 Nothing can commit before a majority holds the log, so links that need over 30 s for that break the promise in any system (K86). `TestAMajorityThatHasMuchToFetchDecidesInTime` is expected to fail.
 The case of [bug 238](238-leader-pushed-a-long-uncommitted-end.md) now takes 14.4 s, where the leader's link needs 12 for four copies.
+
+A second reader doubts "any system": a protocol whose log may have holes could commit new entries before the old ones are copied. But it could answer for none of them, since each depends on a state that only one site then has, and F7 lets no replica decide alone.
+In the test 4 MB must cross a link of 100 kB/s, which is 40 s. With F7 the argument stands.

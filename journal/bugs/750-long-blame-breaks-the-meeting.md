@@ -23,3 +23,9 @@ No order of the sites avoids that with twelve changes a minute. On slow disks a 
 
 `TestGroupsMeetInTimeAfterMinutesOfBlame` shows the first, and is expected to fail. With twelve changes a minute, two turns in a row last ten seconds on average, and any two sites may be the faulty ones.
 [Bug 1340](1340-groups-miss-their-turns.md) mends the second.
+
+## A second reading
+
+The calculation holds, for uneven turns too. Any ten seconds, less the 0.7 s that a payment needs, must see three sites, which takes 13 changes a minute.
+But twelve is only a test's limit, and ten seconds are promised. So this is a choice, and no floor of every system.
+We built groups that never skip a turn, which names a sound site within 5 s. `TestTheLeadGoesRoundSlowlyWhileNoShardGetsOrders` then counts 24 changes, and fails. No test as strict could replace it, so we did not keep that.

@@ -77,7 +77,7 @@ func TestSlowLinksThatAreJustOverDelayNoFailover(t *testing.T) {
 	}
 }
 
-func TestLinksThatKeepFreezingAreAllowedForInBetween(t *testing.T) {
+func afterTwoFreezes() *rig {
 	s := newRig(1)
 	quick := s.trips
 	for range 2 {
@@ -88,7 +88,11 @@ func TestLinksThatKeepFreezingAreAllowedForInBetween(t *testing.T) {
 		s.trips = quick
 		s.pass(steadyTime - time.Second)
 	}
-	if s.Slack() == 0 {
+	return s
+}
+
+func TestLinksThatKeepFreezingAreAllowedForInBetween(t *testing.T) {
+	if afterTwoFreezes().Slack() == 0 {
 		t.Error("the next freeze would cost a leader")
 	}
 }
