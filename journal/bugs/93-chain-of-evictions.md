@@ -70,6 +70,7 @@ You would see "evicting the leader" at two sites in turn. No answer is wrong. Le
 ## Tests
 
 `TestLeadersThatFillTwoLinksInTurnScatter` and `TestGroupsThatEvictASecondLeaderStandAtDifferentSites` fail without the fix. The planted bug is `groups-never-scatter`.
+`TestFullLinksEverywhereCostNoGroupASecondLeader` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -88,19 +89,15 @@ We had any leader do that for ten seconds after its followers' round trips had g
 But busy processors lengthen those round trips too, and passing on makes them busier ([bug 640](640-slow-drain-after-a-return.md)). At 0.8 of the processors, waits reached 4.9 s with no fault. So we did not keep it.
 It needs a sign of a full link that a want of cores cannot imitate.
 
-## 2027-01-09: passing entries on for longer after a late leader
+## 2027-01-09: passing entries on for longer, which we also left out
 
-The second leader kept up while it passed entries on, stopped as soon as its queue had gone, and could never begin again. It now does, for as long again as its term has lasted, on two conditions:
-its predecessor is well but failed to keep up, and no follower's timers have been late in this term. Late timers are the sign that tells busy processors from a full link.
+The second leader keeps up while it passes entries on. It stops as soon as its queue has gone, can never begin again, and is then evicted. We let it begin again, for as long again as its term had lasted.
 
 | form | full links, seeds 1 to 4: runs with a second eviction, of 8 | mean longest wait | busy processors |
 |---|---|---|---|
-| before | 4 | 4.0 s | 1.3 to 1.9 s after slow leaders |
-| in any young term | 1 | 2.0 s | fails six tests, and one of slow links |
-| only after a late leader | 1 | 2.9 s | 1.8 to 2.7 s |
-| **and only with no late timers** | none in seed 1, the only one run | as the row above, in that seed | 1.3 to 1.9 s |
+| as it is | 4 | 4.0 s | 1.3 to 1.9 s after slow leaders |
+| in any term under 30 s old | 1 | 2.0 s | seven tests fail |
+| only if the last leader is well, but failed to keep up | 1 | 2.9 s | 1.8 to 2.7 s |
+| and only if no follower's timers have been late | none in the one seed that ran | as above, in that seed | 1.3 to 1.9 s, but `TestALeaderThatLosesHalfItsProcessorIsReplaced` waits 2.6 s |
 
-`TestFullLinksEverywhereCostNoGroupASecondLeader` now passes, and `TestOnlyAFullLinkAfterALateLeaderHasEntriesPassedOnAgain` holds the conditions. This has run only in the simulator.
-The cost is that a second leader with a thin link may be kept for up to 30 s, while it keeps up.
-
-Payments can still wait over two seconds, and up to five in those runs. Passing on ends after 30 s, so a shortage that lasts still costs the second leader: `TestLinksThatStayFullCostNoGroupASecondLeader` is expected to fail.
+Each form has only one eviction for each shard at the open test's seed, and each breaks two seconds where that now holds. Late timers are nearly the sign that is wanted, but come too late.

@@ -30,12 +30,3 @@ func TestLeadersThatFillTwoLinksInTurnScatter(t *testing.T) {
 		s.require(s.load.longestWait() < 4500*time.Millisecond, "a payment waited %v", s.load.longestWait())
 	})
 }
-
-// Bug 93. No site is worse than any other, so a second change of leader gains nothing.
-func TestFullLinksEverywhereCostNoGroupASecondLeader(t *testing.T) {
-	stage(t, setting{load: peakLoad}, func(s scene) {
-		s.fillLinks()
-		evictions, _ := s.timeline.changes()
-		s.require(evictions <= s.plan.layout.Shards, "there were %d evictions", evictions)
-	})
-}

@@ -25,7 +25,6 @@ const leastPassing, mostPassing, fullLink = timing.GiveUp, 3 * timing.Recover, t
 type passing struct {
 	backlog  bool          // more than a chunk has been uncommitted at once
 	idleTrip time.Duration // to the followers, as the term began
-	busy     bool          // a follower's processor has been, which lengthens its round trips as a full link does
 	until    time.Duration
 }
 
@@ -36,28 +35,14 @@ func newPassing(v *peers.Table) passing {
 // due is false while nothing commits, since those who pass entries on may be the cause.
 func (p *passing) due(n *Node) bool {
 	v := n.Table
-	if n.hard.Term == n.calmTerm || v.Now >= n.roleAt+mostPassing {
+	if n.hard.Term == n.calmTerm || v.Now >= min(p.until, n.roleAt+mostPassing) {
 		return false
 	}
-	if p.watchLink(v, n.lastLeader, v.Now-n.roleAt); v.Now >= p.until {
-		return false
+	if v.FollowerTrip() > p.idleTrip+fullLink {
+		p.until = max(p.until, v.Now+peers.CalmInterval)
 	}
 	p.backlog = p.backlog || n.tail.bytes(n.hard.Commit, n.tail.lastIndex()) > n.ChunkBytes
 	return p.backlog && v.Now-max(n.pushed.addedAt, n.roleAt) <= 2*timing.RoundTrip
-}
-
-// watchLink prolongs the passing while the link has a queue. If the last leader is well but failed to keep up, all links may be too
-// small for four copies. The later there is a queue, the likelier that is, so entries are then passed on for as long again as the term has lasted.
-func (p *passing) watchLink(v *peers.Table, lastLeader peers.ID, lasted time.Duration) {
-	p.busy = p.busy || v.Count(func(q *peers.Peer) bool { return q.ID != lastLeader && q.Stall > fullLink/4 }) > 0
-	if v.FollowerTrip() <= p.idleTrip+fullLink {
-		return
-	}
-	if last := v.Find(lastLeader); last.Fitness == peers.Demoted && v.InTouch(last) && !p.busy {
-		p.until = max(p.until, v.Now+lasted)
-	} else if v.Now < p.until {
-		p.until = max(p.until, v.Now+peers.CalmInterval)
-	}
 }
 
 // A parcel is entries that are about to be sent to a follower.
