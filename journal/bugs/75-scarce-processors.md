@@ -99,3 +99,8 @@ Before the noise was allowed for, none did, and the longest wait was 1.6 s. In a
 
 The reader also ran 200 forms of the follower's half, with a seventh to two thirds to spare, jitter, stalls of TCP and changes of leader. In 42 the follower never became level, mostly where a chunk held 40 ms of load, which the tests had not tried.
 Its pulls were sized by a round trip that they lengthened themselves. They now go by the shortest round trip, and 3 of the 200 stay behind, by up to two seconds. All three have stalls of TCP.
+
+## 2027-01-09: a second reading
+
+The open test first fails at seed 75, by 75 ms. A stop of 250 ms at a load of 0.8 leaves 200 ms of work, which takes a second to clear, and the next stop may come after 350 ms.
+So a payment can meet a queue at each of the leaders and followers that it passes in turn. That is no floor of every system, since one with fewer steps would meet fewer. No new cure was built.
