@@ -81,8 +81,10 @@ func afterTwoFreezes() *rig {
 	s := newRig(1)
 	quick := s.trips
 	for range 2 {
-		for site := range s.trips {
-			s.trips[site] = 2 * time.Second
+		for site, h := range s.says {
+			if h != nil {
+				s.trips[site], h.MajorityTrip = 2*time.Second, maxSlack
+			}
 		}
 		s.pass(time.Second)
 		s.trips = quick
