@@ -7,13 +7,13 @@ import (
 	"time"
 )
 
-// The replicas hear just what they do in [TestTwoWrongClocksDoNotMoveTheAgreedTime], where the earliest clock is the right one.
-func TestOneSlowClockBesideTwoLostSitesDoesNotHoldTimeBack(t *testing.T) {
+// Bug 1641. Only a and b know how long c was away, and they could both be fast.
+func TestASlowClockThatRestartsBesideTwoLostSitesDoesNotHoldTimeBack(t *testing.T) {
 	g := newGroup(t)
 	g.c.host.ClockError = -time.Hour
-	g.crash(g.d, g.e)
-	g.Run(clockTimeout + time.Second)
-	if agreed, _ := g.a.AgreedTime(); g.a.env.Wall().Sub(agreed) > time.Minute {
-		t.Errorf("the agreed time is %v at %v, so payments are too early", agreed, g.a.env.Wall())
-	}
+	g.crash(g.c, g.d, g.e)
+	g.Run(5 * time.Minute)
+	g.start(g.c)
+	g.Run(3 * time.Second)
+	g.requireTrueTime(time.Second, g.a)
 }

@@ -88,3 +88,16 @@ A tester later held real links at four fifths of the load for one spell, which c
 We had any leader do that for ten seconds after its followers' round trips had grown, which halves what it sends. The open test then passed.
 But busy processors lengthen those round trips too, and passing on makes them busier ([bug 640](640-slow-drain-after-a-return.md)). At 0.8 of the processors, waits reached 4.9 s with no fault. So we did not keep it.
 It needs a sign of a full link that a want of cores cannot imitate.
+
+## 2027-01-09: passing entries on for longer, which we also left out
+
+The second leader keeps up while it passes entries on. It stops as soon as its queue has gone, can never begin again, and is then evicted. We let it begin again, for as long again as its term had lasted.
+
+| form | full links, seeds 1 to 4: runs with a second eviction, of 8 | mean longest wait | busy processors |
+|---|---|---|---|
+| as it is | 4 | 4.0 s | 1.3 to 1.9 s after slow leaders |
+| in any term under 30 s old | 1 | 2.0 s | seven tests fail |
+| only if the last leader is well, but failed to keep up | 1 | 2.9 s | 1.8 to 2.7 s |
+| and only if no follower's timers have been late | none in the one seed that ran | as above, in that seed | 1.3 to 1.9 s, but `TestALeaderThatLosesHalfItsProcessorIsReplaced` waits 2.6 s |
+
+Each form has only one eviction for each shard at the open test's seed, and each breaks two seconds where that now holds. Late timers are nearly the sign that is wanted, but come too late.

@@ -5,8 +5,6 @@ package leadership
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // Bug 1344. TestPatienceWithAThirdLeaderEnds demands the opposite.
@@ -16,9 +14,11 @@ func TestAThirdSlowLeaderIsReplacedInTime(t *testing.T) {
 	}
 }
 
-// Bug 1345.
-func TestSlowLinksThatAreJustOverDelayNoFailover(t *testing.T) {
-	if took := standsAfterSlowLinks(5 * time.Second); took > timing.Failover {
+// Bug 1345. TestLinksThatKeepFreezingAreAllowedForInBetween demands the opposite.
+func TestLinksThatHaveJustStoppedFreezingDelayNoFailover(t *testing.T) {
+	s := afterTwoFreezes()
+	s.says[0] = nil
+	if took := s.until(time.Minute, Stand); took > time.Second {
 		t.Errorf("it stood after %v", took)
 	}
 }

@@ -69,3 +69,32 @@ func TestAReplicaThatIsMostlyStoppedMeasuresItsRoundTrips(t *testing.T) {
 		t.Errorf("it calls for %v", s.view.Own.MajorityTrip)
 	}
 }
+
+// Bug 1345.
+func TestSlowLinksThatAreJustOverDelayNoFailover(t *testing.T) {
+	if took := standsAfterSlowLinks(5 * time.Second); took > timing.Failover {
+		t.Errorf("it stood after %v", took)
+	}
+}
+
+func afterTwoFreezes() *rig {
+	s := newRig(1)
+	quick := s.trips
+	for range 2 {
+		for site, h := range s.says {
+			if h != nil {
+				s.trips[site], h.MajorityTrip = 2*time.Second, maxSlack
+			}
+		}
+		s.pass(time.Second)
+		s.trips = quick
+		s.pass(steadyTime - time.Second)
+	}
+	return s
+}
+
+func TestLinksThatKeepFreezingAreAllowedForInBetween(t *testing.T) {
+	if afterTwoFreezes().Slack() == 0 {
+		t.Error("the next freeze would cost a leader")
+	}
+}
