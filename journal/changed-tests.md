@@ -766,4 +766,3 @@ The three laxer changes were then undone or narrowed as the reader asked: rule 1
 Three cases that the readers found narrower are back as expected failures: `TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing`, `TestNoNewCoinIsMadeUnderAReplacedCoinKeyInItsFirstHour`
 and `TestACommandsFirstDialFindsAMovedHostThoughItsOldAddressRefuses`. `TestARevokedNodeStopsByItself` lost a limit of one second after it failed on a crowded host, and has it back.
 
-The benchmark and the fault tests set the client's `OneSite` and `Stateless`, so their load is what it was. None of them meets the new defaults.

@@ -8,37 +8,31 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 - With round trips of 2 s, two auditors and a lost site, one audit gave no answer in 60 s.
 - Three runs of `add-shard` with 256 ranges did not end in two minutes, on starved cores. Nobody traced them.
-- After a start on a barred directory, the right disk is unproven. With two sites away, mounting it may not end the wait.
-- With a clone of the leader and a partition, payments once stopped for the 13 s of the cut. Nobody traced it.
-- A fetch never slows below a floor for each replica, so a wiped site with many groups may fill an ordinary link.
-- An anchor that gives EIO has not been tried, and nor has a clock that steps under a running node.
-
-## Archives
-
-- A voter that was away cannot rejoin while every archive that has a newer volume is away.
-- A volume that is lost everywhere may end all new backups, and only a retention gives it up.
+- No clock has been stepped under a running node.
+- In `restart+two-sites` at the peak, with seed 1144604721, one group took 1.4 s to elect. In the simulator, shards took 1.6 to over 2 s if a third site had been back for under a second, on busy processors. The limit of one second on yielding to a candidate that cannot win would fit.
+- Cures for K88 and K89 were built, and contradict tests that limit elections: `TestTheLeadGoesRoundSlowlyWhileNoShardGetsOrders` and `TestPatienceWithAThirdLeaderEnds`, among others. No promise has those limits.
+- Each probe of the archive drops a whole volume from the page cache.
+- `intake.refusal` may say that a shard is full though the payment does not touch it.
+- With the client's defaults, one burst on saturated cores took 24 s and two took 5.5 s, against 4.6 s without them. Nobody traced it.
 
 ## Operators' tools
 
-- A retired node exits with 1, so its unit restarts it each second until its new bundle is there.
-- A restore brought an unstarted `add-coordinator` to life, once. Repeating the job then adds another.
-- `fetch --archive` makes folders that `unpack` may not give to the node's user. A host that is fetched late, after a rotation, is told to build again, which is refused.
-- In a cluster of two releases, the alerts may read an old replica's metrics, and page after a drain.
-- A reader takes the map for current on the word of one follower that has a leader.
-- Hosts of 1bac1a95 refuse the bundles of `restore fetch`.
-- `verify` does not name damaged objects of a build.
-- `upgrade finalise` once passed while a backup of the old release was stopped, and that backup then exited with 78.
-- `restore build --from-build` starts two windows ahead, however old the first build is.
-- A retention that 1bac1a95 set to `forever` may leave the clock of pruning behind after the upgrade.
+- Between `authority replace` and `reissue`, `wallet claims` refuses the provider's credential, and names a replacement that does not exist.
+- The records of a host that was left before a rotation stop a build with an x509 error.
+- `unpack` refuses the bundle of a site that missed `refound-map` and a rotation, until the old map replica's directory is moved away.
+- `KestrelCertificateExpiring` may fire at 30 days for a node's certificate, where 180 are promised.
+- `verify` beside `prune` may name false damage.
+- With archives missing, the status says not to restart, though a new archive needs that.
+- One drain beside a new coin key took 150 s, on busy cores.
 - Nobody has killed `anchors` half way, or upgraded under a real systemd.
 
 ## Clients
 
-- `AWS_SESSION_TOKEN` is read only once.
-- A cancelled redeem may be submitted again if a restore loses its cancellation.
-- 1bac1a95 can open a newer store that has no passphrase, and then ignores lists that were given up, and leaves no marks.
-- After a succession, `issuer orders` once listed the former issuer's redeem as open.
-- A client does not check its saved list of validators again, so one that an authority's thief gave may outlast a restart.
+- 1bac1a95 can open a newer store that has no passphrase. It leaves no marks, and may send payments that are held.
+- `Dial` gives up within 2 s while validators restart, and not always with `ErrTooFewSites`. It fails if only the default journal's directory cannot be opened.
+- `Audit` under `WithTwoSites` may never agree while mints go on.
+- `recoverOutputs` may put an old authority coin back, if a repeat of one mint races with the next.
+- One order got 503 for over 90 s under a saturated limit.
 
 ## Fixes that nobody has attacked in their last form
 

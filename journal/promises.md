@@ -5,9 +5,24 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `9b5b5c7c`
+
+**This is the latest check.** It came before the fixes from number 1600 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eleven in the clients, two in the operator's tools, and two false messages of the status.
+
+The core's record has about 57,000 confirmed payments from 12 runs, at 10 to 50 a second, some through the default Go client. Its faults included upgrades, wipes, old copies, 44 random plans of partial faults, and power cuts that dropped unsynced writes on one shared ext4 image.
+**No run lost a confirmed payment, spent a coin twice or changed a final answer.** The checker's planted faults were not run again. About 15 restores with claims lost no confirmation, and separate books agreed with two services over 2,171 keys.
+
+| verdict | promises |
+|---|---|
+| **broken** | A2, BK2, BK5, RS2, U3, U6, WL2, WL3, WL4, SV1, SV3, RT3, I2, I5. Those of wallets needed an old copy, two releases or a low limit, but for I5. |
+| in doubt | W1 took 1.01 s on free cores, and 2.85 s on shared ones. PR11: `Dial` gives up early. |
+| kept | B1 to B5, B7, B9, S1 to S3, S5 to S7, S12, W2 to W4, W7, F1, F2, F4, F9, F14, C1, C3, C7, A1, U2, U4, PR1, BK1, BK3, BK4, RS1, RS5, RS9, CT1, CT3, WL1, WL6 to WL9, WL12, SV2, SV6, RT1, RT5, N4 |
+| kept in part | S4, S8, F13, C2, C4, C5, C9, SE5, U7, RS3, RS7, CT4 to CT6, PR2 to PR5, PR7, PR12, WL10, WL13, SV4, SV8, SV10, RT2, RT4, RT7, I1, I3, I4, I6 |
+| not tried | All others. |
+
 ## The check of `b908cb09`
 
-**This is the latest check.** It came before the fixes from number 1300 on, and has the ids of the check of `1bac1a95`. Three outside tests made 27 finds.
+It came before the fixes from number 1300 on, and has the ids of the check of `1bac1a95`. Three outside tests made 27 finds.
 That of the clients made 14, among them lists and sales that were paid twice (bugs 1426 to 1434, and 1388). That of the operator's tools made nine, which broke RT1, RT2, S8, A1, A2, A4, SE5, C3 and C7 (bugs 1302, 887, 1469 to 1471, and 1475).
 The rest of this section is that of the core.
 

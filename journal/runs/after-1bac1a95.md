@@ -27,3 +27,41 @@ This is 301154c3 with `OneSite` off in `Cluster.ClientConfig`, as it is in the G
 | | two sites | **141,083, 145,058, 166,504** | 1,715, 2,048, 1,242 | **5,657, 6,038, 2,628** | 117, 117, 110 | 4.7, 5.0, 4.0 |
 | 100,000 a second, `two-sites` | 1bac1a95 | all | 246, 368, 238 | 1,206, 1,867, 999 | 73.7, 85.3, 70.8 | 1.1, 8.8, 0.6 |
 | | two sites | all | 662, 518, 534 | 1,777, 1,530, 1,595 | 123, 111, 115 | 4.1, 0.1, 1.1 |
+
+## With questions to the second site
+
+From 12412f6c on, the benchmark has all the client's defaults, with its journal ([bug 1600](../bugs/1600-second-site-doubles-the-work.md)). Every run settled the whole peak.
+
+| case | commit | median wait, ms | longest wait, ms | processor time, µs | cores that the host took |
+|---|---|---|---|---|---|
+| no fault | 1bac1a95 | 235, 211, 211 | 583, 416, 390 | 70.2, 58.3, 59.2 | 2.2, 0.0, 0.1 |
+| | 12412f6c | 262, 240, 254 | 551, 625, 651 | 75.1, 63.2, 70.3 | 1.9, 0.0, 0.6 |
+| `two-sites` | 1bac1a95 | 291, 248, 264 | 1,114, 1,166, 1,243 | 75.7, 64.2, 69.1 | 3.4, 0.1, 0.7 |
+| | 12412f6c | 307, 294, 317 | 1,330, 1,174, 1,451 | 77.9, 72.9, 80.7 | 0.3, 0.1, 2.6 |
+
+## Other faults and changes
+
+    kestrel-lab faults --rate 170000 --site-mbit 1224 --only CASE
+
+These are all the runs. No answer was wrong or missing. The last column is the most cores that the host took in one second, where the report gave it.
+The first eight cases ran on the product code of 9b5b5c7c, with one site's word. The others ran on that of 12412f6c, with the defaults. The other thirteen cases of the rows `site`, `machine` and `change` have not run.
+
+| case | longest wait, ms | cores taken |
+|---|---|---|
+| `add-shard+two-sites` | 1,994, 1,067, 1,129 | 4.7, -, 1.3 |
+| `drain-shard+two-sites` | 1,308, 1,361, 1,604 | 1.0, 2.5, - |
+| `add-coordinator+two-sites` | 1,117, 1,119, 1,112 | |
+| `move-replica+two-sites` | 1,108, 1,175, 1,160 | -, 2.5, - |
+| `restart` | 757, 740, 748 | 2.6, -, - |
+| `restart+two-sites` | 1,367, **3,196**, 1,334 | 2.4, 0.2, 1.9 |
+| `partial-cut` | 1,623, 1,792, 1,465 | |
+| `thin-machine` | 1,546, 1,433, 1,396 | |
+| `cut-off` | **28,333**, 1,389, 1,828 | 20.5, 4.8, 5.9 |
+| `late` | 1,455, 1,457, **2,507** | 2.6, 6.4, 8.2 |
+| `thin` | 1,587, 1,637, 1,744 | 4.6, -, 2.6 |
+| `mute` | 1,693, 1,206, 1,349 | 11.1, -, - |
+| `black-hole` | 1,203, 1,309, 1,227 | |
+| `stutter` | 1,344, 1,983, 1,299 | -, -, 3.1 |
+| `slow-validator` | 1,086, 1,139, 1,357 | -, 4.3, - |
+
+In the run of 28 s the host took 10.8 cores on average. The cluster settled only 10,741 a second, with 22 elections. That is a collapse, and more than the missing cores explain ([bug 75](../bugs/75-scarce-processors.md)).
