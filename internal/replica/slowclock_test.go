@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol/env"
 )
 
 // Bug 887.
@@ -67,4 +68,40 @@ func TestTheLeadOfARestoreIsNotKeptUp(t *testing.T) {
 	g.c.host.ClockError = 0
 	g.Run(3 * time.Second)
 	g.requireTrueTime(time.Second, g.a, g.b, g.c)
+}
+
+// pausing is a host whose process stops for a while just before it reads the time of day.
+type pausing struct {
+	env.Env
+	readings int           // that come before the pause
+	paused   time.Duration // so far
+}
+
+func (p *pausing) Now() time.Duration { return p.Env.Now() + p.paused }
+
+func (p *pausing) Wall() time.Time {
+	if p.readings--; p.readings == -1 {
+		p.paused += 5 * time.Second
+	}
+	return p.Env.Wall().Add(p.paused)
+}
+
+// Bug 1880.
+func TestAPauseBesideTwoFastClocksDoesNotPushTimeAhead(t *testing.T) {
+	for readings := range 12 {
+		g, host := newGroup(t), &pausing{readings: -1}
+		g.a.host.ClockError, g.b.host.ClockError = time.Hour, time.Hour
+		g.crash(g.c, g.d, g.e)
+		g.wrap = func(_ *node, e env.Env, open func(env.Env) (*Replica, error)) (env.Process, error) {
+			host.Env = e
+			return open(host)
+		}
+		g.start(g.c)
+		g.Run(2 * time.Second)
+		host.readings = readings
+		g.Run(10 * time.Second)
+		agreed, known := g.c.AgreedTime()
+		g.require(known && host.paused > 0, "no time is agreed after a pause")
+		g.require(!agreed.After(host.Wall()), "the time is %v ahead of the only sound clock", agreed.Sub(host.Wall()))
+	}
 }

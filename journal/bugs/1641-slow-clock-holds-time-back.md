@@ -30,4 +30,4 @@ After three clocks were ahead, the cluster's lead does not shrink while three si
 
 `TestOneSlowClockBesideTwoLostSitesDoesNotHoldTimeBack`, `TestTwoWrongClocksOfThreeNeitherHoldTimeBackNorPushItAhead` and `TestPaymentsAreNotTooEarlyBesideASlowClockAndTwoLostSites` fail without the fix.
 Our first form kept each stopwatch within a second of the agreed time. One restart then wiped them all, and it failed `TestThreeClocksThatWereFastLeaveNothingForOneToBringBack`.
-The fix has run only in the simulator, and nobody has attacked it.
+The fix has run only in the simulator. An attack there found [bug 1880](1880-pause-counted-twice.md).

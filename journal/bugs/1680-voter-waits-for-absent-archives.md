@@ -20,3 +20,5 @@ It goes on without those volumes that its source refuses, and that no peer has s
 ## Cost
 
 A group may now commit new payments while some old outcomes are at only two sites. The status says that the third is filling.
+
+A second reader, by reading alone, found no wrong answer: a volume that cannot be read gives "try again".

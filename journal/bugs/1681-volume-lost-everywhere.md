@@ -26,3 +26,5 @@ None that we know of.
 A base still fails if its store lacks that volume too, and nothing gives the store's copy back to the cluster.
 No replica counts as whole, so a wiped one does not vote again until the volume is put back or pruned (`TestAWipedReplicaVotesThoughAVolumeIsLostEverywhere`, expected to fail).
 We built no cure for that. A replica cannot tell a lost volume from one whose archives are away, and that rule is what keeps an operator from wiping its last copy.
+
+A second reader, by reading alone, found that no base completes without every file. One also fails if only one site had given the lost volume to the store.

@@ -21,3 +21,5 @@ On real processes and ext4 we corrupted the manifest, a segment, a mark and then
 ## Cost
 
 A small file stays for each such name. Earlier releases do not know the notes, and take such a directory for a damaged one.
+
+A second reader, by reading alone, found no way to vote with a promise forgotten.
