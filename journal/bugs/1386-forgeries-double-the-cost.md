@@ -32,8 +32,8 @@ A plain call also costs more than its price. The published prices let a provider
 
 ## Tests
 
-`TestOnlyAProvidersFirstForgeryGetsAmongOthersSignatures` failed before. It replaces a test of the verifier alone, which cannot know whose signatures it has.
+`TestOnlyAProvidersFirstForgeryGetsAmongOthersSignatures` failed before.
 
 ## Attack
 
-None yet.
+The fix was only read. It does not cover ten providers with one forgery each, so `TestRareForgeriesLeaveOtherSignaturesTheirEquations` stays as an expected failure.

@@ -29,3 +29,7 @@ At the peak, one machine now settles all 170,000 a second. But in three runs the
 ## Cost
 
 About 10 ms and 5 µs a payment, over one site's word. A question counts against the provider's limit at the second validator. Below level 2, the client still sends full copies.
+
+## Attack
+
+On real processes, badly signed twins sent before, beside and after twelve payments were all called invalid. Lying validators, pruned outcomes, the rate limit and memory were only read.

@@ -20,3 +20,7 @@ A bound on time alone had let a coin be spent twice, since it also ran while the
 ## Cost
 
 If a ledger has gone back and its disk takes over half a second to show that, answers pass meanwhile. That took three seconds before.
+
+## Attack
+
+A unit test shows that cost: [1840](1840-slow-denial-lets-answers-pass.md).
