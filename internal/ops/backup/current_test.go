@@ -84,6 +84,38 @@ func TestABackupIsBehindWhileItsReplicasHaveSavedMoreThanTheyHaveApplied(t *test
 	})
 }
 
+// wiped is a cluster whose site c may have forgotten entries.
+type wiped struct {
+	*rig
+	unproven atomic.Bool
+}
+
+func (w *wiped) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := w.rig.KeepLog(ctx, h, stored)
+	span.Unproven = h.Site == 2 && w.unproven.Load()
+	return span, err
+}
+
+// Bug 1900. The backup cannot reach a and b, which may have settled payments with c.
+func TestAnUnprovenReplicaDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		nodes := &wiped{rig: r}
+		r.silent = protocol.SetOf(0, 1)
+		r.shipFrom(nodes, time.Hour)
+		time.Sleep(10 * second)
+		r.wantCurrent()
+
+		nodes.unproven.Store(true)
+		time.Sleep(20 * second)
+		if r.status().BehindMS < 19_000 || time.Since(r.newest().CurrentAt) < 19*second {
+			r.t.Errorf("no proven majority has answered for 20 s, and it claims to be %d ms behind", r.status().BehindMS)
+		}
+		nodes.unproven.Store(false)
+		time.Sleep(5 * second)
+		r.wantCurrent()
+	})
+}
+
 func TestABackupNamesTheSitesThatItCannotReach(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.silent = protocol.SetOf(1)

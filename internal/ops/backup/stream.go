@@ -260,7 +260,7 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 
 // addGoal notes where the replicas' latest answers say that the log ends.
 func (st *stream) addGoal() {
-	replicas := st.answering()
+	replicas := slices.DeleteFunc(st.answering(), func(r replica) bool { return r.Unproven })
 	if len(replicas) < protocol.Majority { // two alone may be cut off from the rest
 		return
 	}

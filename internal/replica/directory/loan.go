@@ -35,10 +35,12 @@ type Loan struct {
 type Span struct {
 	Base    uint64 `json:"base"` // the index before its first entry
 	Applied uint64 `json:"applied"`
-	// Saved is the index of its last entry, committed or not. Of any three replicas, one has saved every committed entry.
+	// Saved is the index of its last entry, committed or not. Of any three proven replicas, one has saved every committed entry.
 	// A replica of an earlier release says 0.
 	Saved uint64 `json:"saved"`
 	Leads bool   `json:"leads"`
+	// Unproven says that its disk may be new or old, and so lack entries that it once saved. No earlier release says so.
+	Unproven bool `json:"unproven,omitempty"`
 	// MapVersion is that of the map which the replica's node goes by. The node fills it in, unless it is of an earlier release.
 	MapVersion uint64 `json:"map_version"`
 }
@@ -103,7 +105,7 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 	}
 	s := l.host.RaftState()
 	_, last := l.log.Bounds()
-	return l.log, Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads}, nil
+	return l.log, Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads, Unproven: s.Unproven}, nil
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
