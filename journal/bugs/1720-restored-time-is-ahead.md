@@ -32,3 +32,7 @@ The hosts cannot tell a build whose clock was behind from one that was started l
 ## Tests
 
 `TestNoDeadlinePassesEarlyAfterARestore`, `TestAClockThatIsAheadDoesNotSetARestoredClustersTime`, `TestARestoredClusterOpensWithNoLead` and `TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch`.
+
+## Second reading
+
+`--instead-of` was read, and not run with a wrong clock. Two suspicions are untested. `--now` tolerates five minutes, and a build counts as ahead after one, so with a short window a slow clock could replace a build that has run. And a build that was made `--from-build` of one that is ahead seems to have no way to be replaced.

@@ -25,3 +25,7 @@ The coins and recent outcomes must still be copied in one run, since the replica
 ## Tests
 
 `TestABaseEndsThoughTheBackupIsKilledBeforeAnyOneRunCouldCopyIt` and `TestAResumedBaseCopiesAgainWhatTheStoreHasLost`.
+
+## Second reading
+
+A reading beside pruning found no way to a base that verifies and restores short. A resumed volume is only checked to be present, so one that was altered meanwhile is left for `verify` to name.

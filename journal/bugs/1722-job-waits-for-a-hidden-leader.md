@@ -21,3 +21,7 @@ If the map loses its majority during a spread or a drain, those groups change th
 ## Test
 
 `TestADrainEndsThoughNoReplicaOfTheMapReachesTheCoordinatorsLeader`. Its first form often passed without the fix, since the leader left for the preferred site anyway.
+
+## Second reading
+
+It was only read, and nothing was found.

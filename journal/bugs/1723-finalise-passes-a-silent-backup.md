@@ -21,3 +21,7 @@ A backup that ended under 1bac1a95 must have its credential revoked first. The s
 ## Tests
 
 `TestAnUpgradeNamesTheBackupsThatItWouldStop`, which had demanded the fault, and `TestAStoppedBackupsReleaseOutlivesARestartOfTheMap`.
+
+## Second reading
+
+It was only read, and nothing was found.

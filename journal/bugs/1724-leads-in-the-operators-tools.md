@@ -25,3 +25,7 @@ The first costs a command that reaches only one or two followers its answer.
 
 While the retention was `forever`, 1bac1a95 stopped the clock of pruning. A retention that is set after the upgrade keeps outcomes longer by that time (`TestAClockOfPruningThatAnEarlierReleaseStoppedCatchesUp`).
 The log is the same as after a leap of wrong clocks, where catching up would delete outcomes early.
+
+## Second reading
+
+A reading left one untested suspicion: 1bac1a95 pruned the files that a build shares with an old base, so `verify` may now fail on such a store, though its bases are sound.
