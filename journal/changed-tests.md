@@ -766,3 +766,29 @@ The three laxer changes were then undone or narrowed as the reader asked: rule 1
 Three cases that the readers found narrower are back as expected failures: `TestTheFirstIssuerRedeemsNothingAtAHomeThatHasHeardNothing`, `TestNoNewCoinIsMadeUnderAReplacedCoinKeyInItsFirstHour`
 and `TestACommandsFirstDialFindsAMovedHostThoughItsOldAddressRefuses`. `TestARevokedNodeStopsByItself` lost a limit of one second after it failed on a crowded host, and has it back.
 
+## With the fixes from 1600 on
+
+The readers judged these from the changes, and ran few of them.
+
+| test | change | second reader's verdict |
+|---|---|---|
+| `TestKilledServiceEndsWithExactBooks` | A second list to the same two payees now has references, after the test met 1004's refusal. | Not accepted under step 5. Its checks are as strict, but the test was not wrong: 1bac1a95 documents that a new key pays every line again, and refused overlaps only for lists with no key. The refusal (a02e1368) breaks such a program. Its two lists share half their lines, so even the changelog's "over half" does not cover it. |
+| `TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice` | It required an unmarked sale to succeed. Now exactly one of the store and its copy must report it. | Accepted: as strict about selling twice, and now an ordinary test. |
+| `TestAMarkThatWasLostHidesNoLaterOne`, `TestACrashBeforeASalesMarkLeavesItOwed`, `TestABusyStoreLeavesNoMarkOwing`, `TestAMarkThatIsOwedIsSentAfterACrash` | The set-up requires "try again" of an unmarked sale. The crash test looks first. | Accepted: same faults and verdicts. |
+| `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | A sale under a stepped clock may say "try again". | Accepted only as a cost of the fix. It is looser: the repeat uses the right clock, so nothing requires a sale while the clock is wrong. |
+| The service tests' stub `obliging` | It rejects marks. | Accepted: so does a real cluster. |
+| `TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice` | It left oldcopy_findings_test.go. | No verdict: successor not read. |
+| `TestRareForgeriesLeaveOtherSignaturesTheirEquations` | replaced by a gateway test | The successor is narrower (one provider). Restored as an expected failure. |
+| `TestACommandsFirstDialFindsAMovedHostThoughItsOldAddressRefuses` | dials as commands do; adds a dead name server | As strict. |
+| bench and chaos rigs | pay with the client's defaults | Limits and faults are unchanged, and disputes fail the run. A lone answer that is never contradicted no longer reaches the history. |
+| sender's model, gateway's rig | take refs | As strict. |
+| `TestNoDeadlinePassesEarlyAfterARestore` | Judged the build's time, which RS5 needs ahead. Now judges when a coordinator is founded. | As strict, with `TestARestoredClusterOpensWithNoLead`. |
+| `TestAClockThatIsAheadDoesNotSetARestoredClustersTime` | Likewise. | As strict for the cluster's time. The build itself is still not refused. |
+| `TestTheRestoresCommandsWorkAfterARotationOfTheAuthority` | Interrupts the wait of `fetch`. | As strict. |
+| `TestAnUpgradeNamesTheBackupsThatItWouldStop` | A silent backup is named, as U3 demands. | Stricter. |
+| `TestAClusterThatTheSecondReleaseUpgradedOpensWholeAndIsFinalised` | Wants the refusal, revokes, finalises. | Stricter. |
+| The backup rig's bare shipper | Has a credential, to sign notes. | No check changed. |
+| TestOneSlowClockBesideTwoLostSitesDoesNotHoldTimeBack | now ordinary, same body (1641) | as strict |
+| TestSlowLinksThatAreJustOverDelayNoFailover | now ordinary, same body (1345) | as strict |
+| TestAFlippedBitInTheBytesInFlightStopsNoPayments | now ordinary, same body (1346) | as strict |
+| planted backup-without-a-mark-passes, log-time-from-one-clock | refitted | same meaning (read) |

@@ -24,6 +24,11 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - `verify` beside `prune` may name false damage.
 - With archives missing, the status says not to restart, though a new archive needs that.
 - One drain beside a new coin key took 150 s, on busy cores.
+- `--instead-of`: `--now` tolerates 5 min, but a build counts as ahead after 1. With a window under 4 min, a slow clock could replace a build that has run (1720).
+- A fetched `--from-build` of a build that is dated ahead seems irreplaceable until that date (1720).
+- `backup verify` may fail on a store whose last build 1bac1a95 has pruned (1724).
+- No base with volumes has been resumed by a tester on real processes (1721).
+- A cure for 901 and the lost succession passed their tests, but refused the released `restore build --supply`. It was not kept.
 - Nobody has killed `anchors` half way, or upgraded under a real systemd.
 
 ## Clients
@@ -35,6 +40,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - One order got 503 for over 90 s under a saturated limit.
 
 ## Fixes that nobody has attacked in their last form
+
+Those from 1600 on were mostly only read, and 1880 and 1900 not even that.
 
 Of the fixes from 1300 on, those to leadership (1340 to 1349) were only read, and those to restores and the status (1460 to 1475) only in part. Nor were the mends that the attacks on 1300, 1381, 1382 and 900 led to.
 

@@ -1,6 +1,6 @@
 # 1601. The check of the ledger holds answers for six seconds after an outage
 
-Mended. 2027-01-09. From the attack on [1381](1381-validator-acts-on-a-ledger-that-went-back.md). No answer was wrong.
+Open: the fix below was undone, since 1840 is worse. 2027-01-09. From the attack on [1381](1381-validator-acts-on-a-ledger-that-went-back.md). No answer was wrong.
 
 ## Cause
 
@@ -14,7 +14,7 @@ A bound on time alone had let a coin be spent twice, since it also ran while the
 
 ## Tests
 
-`TestACheckThatWaitsForAShardOrAnArchiveHoldsUpNoOtherPayment` failed before. `TestTimeAloneLetsNoAnswerPassACheck` and `TestALateDenialStillStopsAValidatorForGood` guard the rest.
+`TestACheckThatWaitsForAShardOrAnArchiveHoldsUpNoOtherPayment` is expected to fail. `TestTimeAloneLetsNoAnswerPassACheck` and `TestALateDenialStillStopsAValidatorForGood` guard the rest.
 `TestRunningValidatorsSpendNoCoinTwiceInALedgerThatWentBack` still passes on real processes. The wait itself was not run on those.
 
 ## Cost

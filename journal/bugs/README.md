@@ -515,3 +515,36 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1502](1502-nodes-share-a-cgroup.md) | Nodes that share a cgroup each count its whole limit | mended |
 | [1503](1503-scrub-takes-months.md) | Rot in old outcomes goes unseen for months | mended, within a bound |
 | [1540](1540-copies-of-look-ups-swamp-a-shard.md) | Copies of look-ups swamp a busy shard | mended |
+| [1600](1600-second-site-doubles-the-work.md) | Asking a second site doubles the work, so one machine misses the peak | mended at level 2, but for some waits |
+| [1601](1601-ledger-check-holds-answers.md) | The check of the ledger holds answers for six seconds after an outage | open |
+| [1602](1602-second-lost-site-is-left-late.md) | During a backlog, a client leaves a second lost site two seconds late | mended, in the sender's model |
+| [1603](1603-replaced-map-credentials-stop-a-client.md) | Three replaced credentials of the map keep a new client from starting | mended |
+| [1604](1604-saved-roll-outlasts-its-authority.md) | A saved roll outlasts the authority that it rests on | mended |
+| [1640](1640-away-archives-hide-a-lossy-leader.md) | While the archives are away, a lossy leader stays | mended |
+| [1641](1641-slow-clock-holds-time-back.md) | One slow clock beside two lost sites makes payments wait ever longer | mended, but for a clock that runs slowly |
+| [1680](1680-voter-waits-for-absent-archives.md) | A voter cannot rejoin while every archive with a newer volume is away | mended |
+| [1681](1681-volume-lost-everywhere.md) | A volume that is lost at every site ends all new bases | mended in part |
+| [1682](1682-corrupt-inode-stops-every-start.md) | A corrupt inode stops a replica at every start | mended |
+| [1683](1683-partition-while-a-clone-takes-over.md) | A partition stops payments if it comes just as a clone takes its original's place | open, and forced |
+| [1684](1684-restarts-amid-moves.md) | Restarts in the middle of moves, beside two lost sites, pass ten seconds | open, and traced in part |
+| [1685](1685-right-disk-after-an-old-one.md) | The right disk is unproven after a start on an old one | open |
+| [1720](1720-restored-time-is-ahead.md) | A restored cluster's time is ahead of its hosts' | mended |
+| [1721](1721-interrupted-base-never-ends.md) | A base that is interrupted may never end | mended for old outcomes |
+| [1722](1722-job-waits-for-a-hidden-leader.md) | A job waits for a leader that the map cannot reach | mended |
+| [1723](1723-finalise-passes-a-silent-backup.md) | An upgrade is finalised past a silent backup | mended |
+| [1724](1724-leads-in-the-operators-tools.md) | Small faults of restores, backups and the map | mended, but for the last part |
+| [1760](1760-old-copy-calls-lines-unpaid.md) | An old copy calls a list's paid lines unpaid | mended |
+| [1761](1761-old-copy-calls-a-capture-unpaid.md) | An old copy calls a capture unpaid after its deadline | mended |
+| [1762](1762-two-releases-share-a-stores-lists.md) | Two releases that share a store pay a list twice | mended |
+| [1763](1763-commands-send-no-owed-mark.md) | The commands never send a mark that is owed | mended |
+| [1764](1764-running-old-copy-repeats-calls.md) | A running old copy repeats calls that come together | mended |
+| [1765](1765-null-refunds-a-whole-sale.md) | An amount of null refunds a whole sale | mended |
+| [1766](1766-prepared-order-has-no-mark.md) | An old copy prepares a second order under one key | mended |
+| [1767](1767-cancelled-redeem-returns.md) | A cancelled redeem settles after a restore | mended |
+| [1820](1820-repeat-reports-an-unreported-sale.md) | A keyed repeat reports a sale that another copy has made | open |
+| [1821](1821-second-list-is-refused.md) | A program's second list to the same payees is refused | open |
+| [1840](1840-slow-denial-lets-answers-pass.md) | A ledger that went back, and is slow to say so, has its answers passed on | mended, by undoing 1601 |
+| [1880](1880-pause-counted-twice.md) | A pause beside two fast clocks puts the agreed time ahead | mended |
+| [1900](1900-backup-believes-unproven-replicas.md) | A backup that lacks payments calls itself current | mended |
+| [1901](1901-false-words-of-the-status.md) | Two false messages of the status | open |
+| [1902](1902-four-faults-of-wallets.md) | Four faults of lists, sales and orders | open |

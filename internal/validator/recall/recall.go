@@ -3,13 +3,9 @@
 // If three sites' disks go back without evidence, or are installed again, the replicas cannot tell. But that takes time, in which
 // their groups are silent. So after a coordinator's silence, none of its answers is passed on until it has confirmed again what it last
 // confirmed. While any coordinator denies that, every answer is "try again". A validator that gets answers all the time asks nothing.
-//
-// A ledger that lacks a payment says so as soon as it can say anything. So a check also asks about a payment that was never made. If the coordinator
-// answers for that one, and still not for the others, it has them and is waiting for a shard or an archive. That must stop no other payment.
 package recall
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -25,8 +21,6 @@ const (
 	checkAfter = suspectSilence / 2
 	// coinPatience is how long a check holds up the states of coins, which must not depend on every coordinator.
 	coinPatience = timing.Repeat
-	// readPatience is how much later a denial may come than the answer about the payment that was never made, since it may need a disk.
-	readPatience = timing.Failover / 2
 )
 
 // A Validator is what a [Memory] needs of its node. All callbacks run on the memory's goroutine.
@@ -139,8 +133,6 @@ func accountsFor(a protocol.Answer) bool {
 	return a == protocol.Confirmed || a == protocol.Pruned || a == protocol.LostInRestore
 }
 
-func isDenial(a protocol.Answer) bool { return fromLedger(a) && !accountsFor(a) }
-
 func (m *Memory) home(group uint16) *home {
 	for len(m.homes) <= int(group) {
 		m.homes = append(m.homes, &home{group: uint16(len(m.homes))})
@@ -163,37 +155,14 @@ func (m *Memory) check(h *home) {
 	refs, release := []protocol.Ref{h.confirmed[0].Get(), h.confirmed[1].Get()}, m.holdCoins()
 	answers, live := make([]protocol.Answer, len(refs)), len(h.held) > 0
 	m.validator.After(coinPatience, release)
-	asked, judged := append(slices.Clone(refs), m.neverMade(h)), false
-	excuse := func() {
-		if !judged && !h.denies {
-			m.release(h, true)
-		}
-	}
 	m.validator.After(0, func() { // since this may be within a reply
-		m.validator.Ask(asked, func(i int, answer protocol.Answer) {
-			switch {
-			case judged:
-			case i < len(refs):
-				if answers[i] = answer; isDenial(answer) || !slices.Contains(answers, 0) {
-					judged = true
-					m.judge(h, refs, answers, live)
-					release()
-				}
-			case fromLedger(answer) && m.validator.HomeOf(&asked[i]) == h.group:
-				m.validator.After(readPatience, excuse)
+		m.validator.Ask(refs, func(i int, answer protocol.Answer) {
+			if answers[i] = answer; !slices.Contains(answers, 0) {
+				m.judge(h, refs, answers, live)
+				release()
 			}
 		})
 	})
-}
-
-// neverMade returns a payment that expires too late for any ledger to have it. It looks for one that belongs to a coordinator.
-func (m *Memory) neverMade(h *home) protocol.Ref {
-	ref := protocol.Ref{Tag: h.confirmed[1].Get().Tag, Expiry: math.MaxUint32}
-	ref.Tag[len(ref.Tag)/2] ^= 1
-	for tries := 0; tries <= math.MaxUint8 && m.validator.HomeOf(&ref) != h.group; tries++ {
-		ref.Tag[0]++
-	}
-	return ref
 }
 
 // holdCoins returns a function that ends the hold, and may be called again.
@@ -217,13 +186,12 @@ func (m *Memory) holdCoins() (release func()) {
 // judge takes a check's answers, and whether the coordinator had been answering others when that began.
 func (m *Memory) judge(h *home, refs []protocol.Ref, answers []protocol.Answer, live bool) {
 	trusted := !slices.ContainsFunc(answers, func(a protocol.Answer) bool { return !accountsFor(a) })
-	denied := slices.IndexFunc(answers, isDenial)
+	denied := slices.IndexFunc(answers, func(a protocol.Answer) bool { return fromLedger(a) && !accountsFor(a) })
 	switch {
 	case trusted && h.denies:
 		h.denies, m.denials = false, m.denials-1
 	case denied >= 0 && !h.denies:
 		h.denies, m.denials = true, m.denials+1
-		h.confirmed[denied].Set(refs[denied]) // which later ones have replaced, if the denial is late
 		m.validator.Alarm(h.group, refs[denied])
 	case trusted || h.denies:
 	case live: // it cannot say, as when its archive is away, and that must stop no other payment
@@ -233,17 +201,11 @@ func (m *Memory) judge(h *home, refs []protocol.Ref, answers []protocol.Answer, 
 		m.check(h)
 		return
 	}
-	h.checking = false
-	m.release(h, trusted)
-}
-
-// release passes on the answers that are held.
-func (m *Memory) release(h *home, trusted bool) {
 	if trusted {
 		h.trustedAt = m.validator.Now()
 	}
 	held := h.held
-	h.held = nil
+	h.checking, h.held = false, nil
 	for _, pass := range held {
 		pass(trusted)
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -43,11 +42,12 @@ func answerAll(replies *[]func(protocol.Answer), a protocol.Answer) {
 	}
 }
 
-// Bug 1601.
-func TestACheckThatWaitsForAShardOrAnArchiveHoldsUpNoOtherPayment(t *testing.T) {
+// Bug 1840. The ledger has gone back, and takes a second to deny the old payment.
+func TestALedgerThatIsSlowToDenyGetsNoConfirmationPassedOn(t *testing.T) {
 	r := newSlowRig()
 	answerAll(&r.others, protocol.Undecided)
-	if r.wait(timing.Failover / 2); r.heard != protocol.Confirmed {
+	r.wait(time.Second)
+	if answerAll(&r.old, protocol.Expired); r.heard != protocol.Unavailable {
 		t.Errorf("got %v", r.heard)
 	}
 }
