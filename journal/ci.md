@@ -283,3 +283,4 @@ The simulator had been running at level 1 only. It now also runs 160 seeds at th
 so rule 15 was not exercised. Two earlier runs had had three and two. That step now asks for one itself. We did not check whether the status has also become slower.
 
 **The full run with the fixes up to 1767** had 22 cores, beside other work. With one planted bug the wallet's test gave no verdict. And the race detector itself aborted once in `internal/ops/admin`, with `CHECK failed: tsan_rtl.cpp:282`. It reported no race, a second run passed, and the cause is not known.
+The first panicked, and now reports the same error as a failure. The step `stalls` failed too, while other work took 23% of its cores. Nobody has traced that.

@@ -465,7 +465,7 @@ func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
 				if check(w.Check(ctx, steppedClock{l, behind})); sells {
 					if _, err := w.Receive(ctx, steppedClock{l, behind}, sales[1]); err != nil {
 						wantUnmarked(t, err)
-						must(w.Receive(ctx, l, sales[1]))
+						wantErrorIs(t, errorOf(w.Receive(ctx, l, sales[1])), nil)
 					}
 				}
 				old := w.snapshot(t)
