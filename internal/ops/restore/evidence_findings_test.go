@@ -1,0 +1,66 @@
+//go:build findings
+
+package restore_test
+
+import (
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/provider/claims"
+)
+
+// Bug 902. Nothing lists a provider's wallets.
+func TestAPlanNamesAProviderThatHasLeftAWalletOut(t *testing.T) {
+	d := newDesk(t).base()
+	d.pass(10)
+	d.ship()
+	claimed, leftOut := d.transfer(1, d.coinAt(0)), d.transfer(1, d.coinAt(0)) // by two wallets, after the backup's end
+	o := restore.Options{Claims: t.TempDir()}
+	file, credential := must(os.Create(filepath.Join(o.Claims, "first-wallet"))), must(d.Cluster.Credential(protocol.Provider, ""))
+	defer file.Close()
+	whole := claims.Period{Since: d.time - 3600, Written: time.Now().Unix() + 60} // surely after the end
+	must(claims.Write(file, d.Cluster.Genesis.Network, whole, credential.ClientConfig().Certificates[0], func(yield func(claims.Claim, error) bool) { yield(claims.Claim{Payment: claimed.raw}, nil) }))
+	if plan := must(d.Plan(t.Context(), o)); plan.Redone < 2 && !slices.Contains(plan.Silent, "default") {
+		t.Errorf("payment %s is lost, and the plan does not name its provider", leftOut.id)
+	}
+}
+
+// Bug 872. The stored map never had the third shard, to which a range went, and from which it came back.
+func TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.verify())
+	for _, entry := range d.script.Move(0, 0, uint16(layout.Shards)) {
+		d.log(home, entry)
+	}
+	// A script makes only a log's first move. These entries set goal 3, of shards 0 and 1, and make move 2, of range 0 from shard 2 to 0.
+	for _, entry := range []string{"0b000000000000000000000103020001010000000000000000000000000000000000000000000000000000000dbd437152fdb885", "0b00000000000000000000010000000000000102020001000102010000000000000000000000000000000000000000000000007abaef86bda0ee"} {
+		d.log(home, must(hex.DecodeString(entry)))
+	}
+	d.ship()
+if _, err := d.verify(); err == nil {
+		t.Error("it verifies")
+	}
+}
+
+// Bug 1469. A record of 1bac1a95 does not say how far the sites' clocks were ahead of the backup's.
+func TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
+	const lag = 30 * time.Minute
+	d, trueTime := newDesk(t).base(), time.Now()
+	d.pass(1)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(trueTime.Add(-lag)))
+		d.Append(home, d.entries[home][d.shipped[home]].Data)
+		check(d.Flush(t.Context()))
+		time.Sleep(2 * lag)
+		if lead := time.Until(time.Unix(must(d.Plan(t.Context(), allDestroyed)).LogTime-d.Machines.Limits.WindowSeconds, 0)); lead > time.Minute {
+			t.Errorf("the new time is %s more than a window ahead", lead)
+		}
+	})
+}
