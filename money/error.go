@@ -22,7 +22,7 @@ const (
 	MissingSignature                    // an owner, or the issuer, has not signed
 	UnneededSignature                   // a signature by a key that has no say in the payment
 	BadSignature                        // a signature does not verify
-	UnknownKeyVersion                   // a coin names a key that validators don't have; only they can tell
+	UnknownKeyVersion                   // a coin names a key that a validator lacks; providers are told to try again, since it may come in
 	BadExpiry                           // the expiry is outside the bounds of a clause that the payment relies on
 )
 

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// ProofSites is at how many sites a payment must be attested, so that one stolen replica can prove nothing.
+// ProofSites is at how many sites a payment must be attested, so that one replica's key alone can prove nothing.
+// A stolen replica can still put a false confirmation in the ledger, which others then attest.
 const ProofSites = 2
 
 // An Attestation is the word of one replica of a payment's coordinator that the payment is confirmed.

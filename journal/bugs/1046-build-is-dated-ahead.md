@@ -1,6 +1,6 @@
 # 1046. A build whose clock was ahead sets the new cluster's time
 
-Partly mended. 2027-01-09. K8 and K23 in the list of 1bac1a95, from a review.
+Mended, with [1720](1720-restored-time-is-ahead.md). 2027-01-09. K8 and K23 in the list of 1bac1a95, from a review.
 
 ## How it showed
 

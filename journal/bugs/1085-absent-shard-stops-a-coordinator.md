@@ -29,3 +29,7 @@ The table holds about a million outcomes. Only a stall that fills memory adds to
 
 A build that seals around every payment which outlives its expiry went through the simulator's tests of random faults, successions and restores. It stored late outcomes 1,460 times, and every check held.
 No tester has attacked it, and it has not run on real processes.
+
+## The expected failure
+
+`TestPaymentsGoOnBesideAnAbsentShardHoweverManyAreInDoubt`.

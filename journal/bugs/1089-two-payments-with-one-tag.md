@@ -26,3 +26,7 @@ Outcomes that were stored without a tail cannot be given one. A thief who has a 
 ## Attack
 
 A second reader's report: "Ran four clusters of the last release under load, through mixed releases, a rollback, a finalise, kills, a wiped site, archived volumes and restores with claims. Every payment was then asked about and sent again, and a fifth had their attestations counted: no confirmation changed, and only confirmed payments had any. Two payments with one tag were only read."
+
+## The expected failure
+
+`TestTwoPaymentsWithOneTagAreNotBothConfirmedBeforeAFinalise`.

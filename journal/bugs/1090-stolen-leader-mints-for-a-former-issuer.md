@@ -31,3 +31,7 @@ While a change is expected, or has been called off before any succession, each l
 ## Attack
 
 A second reader's report: "Only read it, for issuers that return and for restores, and found no sure fault."
+
+## The expected failure
+
+`TestAStolenLeaderThatHidesASuccessionCountsNoMintOfAFormerIssuer`.

@@ -23,3 +23,7 @@ The other parts of K129, false reports that remove a shard and forged elections,
 ## Attack
 
 A second reader's report: "Only read it, for deposed leaders and new shards, and found nothing."
+
+## The expected failure
+
+`TestARangeThatAThiefHasMovedCanBeMovedAgain`, which passes without the forged move.

@@ -1,6 +1,6 @@
 # 1094. A redeem whose file was never written holds its coins
 
-Mended. 2027-01-09. It is K110, which is what [bug 193](193-unwritable-order-holds-a-coin.md) left.
+Mended in part. 2027-01-09. It is K110, which is what [bug 193](193-unwritable-order-holds-a-coin.md) left.
 
 ## How it shows
 

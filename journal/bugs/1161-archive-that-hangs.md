@@ -1,6 +1,6 @@
 # 1161. An archive that hangs goes unreported, or holds up a start
 
-Mended. 2027-01-09.
+Mended in part. 2027-01-09.
 
 ## How it showed
 

@@ -31,3 +31,7 @@ A fetch and a load that outlast eight logs, which is about nine minutes at the p
 ## Attack
 
 A second tester wiped two sites and kept pausing them. They came back, and carried the loss of two others. The state was too small to reach the new limits.
+
+## The expected failure
+
+`TestAReplicaThatLoadsForLongerThanEightLogsLastGetsAhead`.

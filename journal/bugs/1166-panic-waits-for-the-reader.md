@@ -1,6 +1,6 @@
 # 1166. A program that panics hangs while the reader of its log is stalled
 
-Mended. 2027-01-09.
+Mended in part. 2027-01-09.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1168. All sites' disks fill at once
 
-No loss. 2027-01-09.
+Open, with no loss. 2027-01-09.
 
 ## How it showed
 
@@ -14,3 +14,7 @@ Outcomes are kept for ever by default, and every site keeps the same ones. No fi
 ## Fix
 
 None. An archive or a retention bounds the disks, and `KestrelDiskFilling` warns 14 days ahead. This run was by hand, and is no test of CI. The simulator has the fault `full-disk`.
+
+## The expected failure
+
+`TestOutcomesDoNotGrowWithoutABoundByDefault` shows the cause.

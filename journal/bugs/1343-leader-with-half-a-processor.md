@@ -26,3 +26,7 @@ A weak site looks sound while it only follows. So it is handed the lead again, a
 ## Attack
 
 Nobody has attacked the fix yet.
+
+## The expected failure
+
+`TestAWeakSiteIsNotHandedTheLeadAgain`.

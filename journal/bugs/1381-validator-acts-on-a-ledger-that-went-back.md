@@ -32,4 +32,4 @@ An operator who puts a ledger back on purpose must restart the validators, and s
 
 A tester found two faults, both mended. The status stayed healthy if only questions were refused, so a validator now reports the denial itself.
 A remembered payment in an absent archive stopped all of its coordinator's answers. One that a live coordinator cannot answer about is now forgotten (`TestAnAbsentArchiveStopsNoNewPayment`). An archive that hangs delayed that validator's first answers by up to six seconds.
-So did a check that waits for a shard. We tried letting answers pass after a second without a verdict. The test on real processes then spent its coin twice, so we did not keep that. [1601](1601-ledger-check-holds-answers.md) has the cure.
+So did a check that waits for a shard. We tried letting answers pass after a second without a verdict. The test on real processes then spent its coin twice, so we did not keep that. [1601](1601-ledger-check-holds-answers.md) is the wait that remains.

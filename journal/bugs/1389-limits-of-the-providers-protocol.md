@@ -18,3 +18,7 @@ The cure is a wallet that sends change to fresh keys. A signed `keys.json`, with
 ## Attack
 
 None yet.
+
+## The expected failure
+
+`TestAStarvedValidatorTellsNoHonestProviderToTryAgain` shows K103. K79 has none: it is not traced, and has shown only on real processes under load.

@@ -30,3 +30,7 @@ A second tester saw that one caller with a short deadline made the marks count a
 ## A later run
 
 At 300 a second over the reference network, on three cores, 2 of 6,000 payments took over 2 s as two sites vanished, and at most 2.07 s. Both had waited for another's change. The rest took at most 1.44 s if they had not.
+
+## The expected failure
+
+`TestAPaymentThatWaitsForAnothersChangeSettlesInTwoSeconds`. No test on a fake clock can show the service's rate.

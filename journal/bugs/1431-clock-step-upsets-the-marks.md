@@ -1,6 +1,6 @@
 # 1431. A step of the host's clock makes a store stale, or ends its marks
 
-Mended. 2027-01-09. An outside test of the clients found it.
+Mended in part. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ Any later mark shows the copy. Looking back a day would narrow it, and by our su
 A new store saves its host's boot and uptime. Its first look begins at its making only if the cluster's time, less the uptime since, agrees with that date. Otherwise it covers all 35 days, and saves where it began.
 The tests are in `wallet/uptime_linux_test.go`. The cost is up to 100 s, once, for a store that is first used after a reboot, on another host, or was made under a clock that was over a minute wrong.
 Hosts with no `/proc` still go by their clocks. We could not run one.
+
+## The expected failure
+
+`TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice` stands in for a host with no `/proc`.

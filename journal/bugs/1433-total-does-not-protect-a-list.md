@@ -1,6 +1,6 @@
 # 1433. A list's total does not show its split amounts
 
-Mended. 2027-01-09. An outside test of the clients found it.
+Mended in part. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 

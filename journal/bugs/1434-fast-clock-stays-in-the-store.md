@@ -1,6 +1,6 @@
 # 1434. One command under a fast clock misdates the books, or stops the wallet
 
-Mended. 2027-01-09. An outside test of the clients found it.
+Mended in part. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1460. The status offers a `vouch` that a cut-off peer could refute
 
-Mended. 2027-01-09. K14 in the list of 1bac1a95, from a review.
+Mended in part. 2027-01-09. K14 in the list of 1bac1a95, from a review.
 
 ## How it showed
 

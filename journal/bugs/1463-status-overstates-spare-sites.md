@@ -31,3 +31,7 @@ Two virtual machines on one server, or two devices under one snapshot, show a pr
 ## Attack
 
 A second reader's report: "Read in part, and not run. No flaw was seen."
+
+## The expected failure
+
+`TestAReplicaWhoseFileHasRottedIsNotCalledSound`.

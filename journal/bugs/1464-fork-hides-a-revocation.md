@@ -1,6 +1,6 @@
 # 1464. A node on one side of a fork admits whom the other has revoked
 
-Mended. 2027-01-09. K36 in the list of 1bac1a95, from a review.
+Mended in part. 2027-01-09. K36 in the list of 1bac1a95, from a review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1465. `refound-map` loses a confirmed revocation if only parts of three sites answer
 
-Mended. 2027-01-09. What [1120](1120-revocation-is-confirmed-too-soon.md) left of K37, from a review.
+Mended in part. 2027-01-09. What [1120](1120-revocation-is-confirmed-too-soon.md) left of K37, from a review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1469. A slow clock on the backup's host puts a restored cluster's time ahead
 
-Mended. 2027-01-09. An outside test of the operator's tools found it. It broke RT1 and S8.
+Mended in part. 2027-01-09. An outside test of the operator's tools found it. It broke RT1 and S8.
 
 ## How it showed
 
@@ -30,3 +30,7 @@ Records of 1bac1a95 have only the backup's clock.
 ## Attack
 
 Nobody has attacked the fix yet.
+
+## The expected failure
+
+`TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead`.

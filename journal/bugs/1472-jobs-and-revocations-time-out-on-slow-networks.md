@@ -1,6 +1,6 @@
 # 1472. Jobs stand still, and revocations time out, once round trips take over two seconds
 
-Mended. 2027-01-09. K70 in the list of 1bac1a95, from a review.
+Mended in part. 2027-01-09. K70 in the list of 1bac1a95, from a review.
 
 ## How it showed
 

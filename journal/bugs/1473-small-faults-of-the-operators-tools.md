@@ -1,6 +1,6 @@
 # 1473. Small faults of restores, anchors and rotations
 
-Mended. 2027-01-09. K73, K113 and K115 in the list of 1bac1a95, from reviews.
+Mended in part. 2027-01-09. K73, K113 and K115 in the list of 1bac1a95, from reviews.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 150. On a slow network the status is critical, though every payment settles
 
-Mended. 2027-01-06.
+Mended in part. 2027-01-06.
 
 ## How it showed
 

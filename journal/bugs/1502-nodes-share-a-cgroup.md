@@ -1,6 +1,6 @@
 # 1502. Nodes that share a cgroup each count its whole limit
 
-Mended. 2027-01-09. It is K132, which a review of the documents listed.
+Mended in part. 2027-01-09. It is K132, which a review of the documents listed.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # 1603. Three replaced credentials of the map keep a new client from starting
 
-Mended. 2027-01-09. The client's side of K53, from the attack on [97](97-two-revoked-validators.md).
+Mended in part. 2027-01-09. The client's side of K53, from the attack on [97](97-two-revoked-validators.md).
 
 ## Cause
 

@@ -31,4 +31,4 @@ The cores had had no idle time for the nine seconds before that status, in which
 | 11 to 13.4 | The backlog clears. |
 
 The third row has a cause in the product. A host that is put in service changes its name in the transport, which ends its links, and here it is one of only three.
-The rest looks like scarce processors ([bug 75](75-scarce-processors.md)). No cure was built, and only the plan shows it. Links that outlive the change of name are the next thing to try.
+The rest looks like scarce processors ([bug 75](75-scarce-processors.md)). No cure was built. `TestANewHostsLinkOutlivesItsEntryIntoService` shows the third row's cause, and fails. Only the plan shows the wait. Links that outlive the change of name are the next thing to try.

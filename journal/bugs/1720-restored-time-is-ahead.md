@@ -1,6 +1,6 @@
 # 1720. A restored cluster's time is ahead of its hosts'
 
-Mended. 2027-01-09. What [1300](1300-time-locks-after-a-restore.md) and [912](912-restore-with-a-wrong-clock.md) left of K23 and K8, from reviews. It broke RT1 and S8.
+Mended in part. 2027-01-09. What [1300](1300-time-locks-after-a-restore.md) and [912](912-restore-with-a-wrong-clock.md) left of K23 and K8, from reviews. It broke RT1 and S8.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1764. A running old copy repeats calls that come together
 
-Mended. 2027-01-09. An outside test of the clients found it.
+Mended in part. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Mended, by undoing 1601. 2027-01-09. A second reader of [1601](1601-ledger-check
 
 ## Cause
 
-Held answers pass half a second after the answer about the payment that was never made. If the denial takes longer, the validator has by then confirmed payments from a ledger that went back. Before 1601 it waited for three seconds.
+With that fix, held answers passed half a second after the answer about the payment that was never made. If the denial takes longer, the validator has by then confirmed payments from a ledger that went back. Before 1601 it waited for three seconds.
 
 ## Tests
 

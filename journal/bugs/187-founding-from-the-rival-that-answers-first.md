@@ -1,6 +1,6 @@
 # 187. The map is founded again from the rival that answers first, which takes back a revocation
 
-Mended. 2027-01-06.
+Mended in part. 2027-01-06.
 
 ## How it showed
 

@@ -17,6 +17,7 @@ At [1.5 million payments a second](../runs/millions.md#five-minutes), a shard of
 ## Likely cause
 
 We have only the logs. The two that returned were not proven, and the entry that proves them needs three proven replicas. So they waited for d, though four replicas had nearly the whole log.
-[The guarantees](../../docs/guarantees.md#how-long-a-majority-takes-to-catch-up) allow that wait. Durable anchors should avoid it, and were not tried.
+[The guarantees](../../docs/guarantees.md#how-long-a-majority-takes-to-catch-up) allow that wait. Durable anchors should avoid it, and were not tried at that size.
 
 What is open is why d fell behind, and why it then fetched only about 20 MB a second while its group was stopped. No test shows that yet.
+`TestAGroupDoesNotWaitForAFetchAfterTwoRebootsWithAnchorsInMemory` shows the wait itself, and fails. With durable anchors it passes.

@@ -1,6 +1,6 @@
 # 811. A recheck lists a good sale as lost
 
-Mended. 2027-01-09. Listed as K18. An outside test of restores found it.
+Mended in part. 2027-01-09. Listed as K18. An outside test of restores found it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 831. An unquoted `1,250.00` is paid as 1.00
 
-Mended. 2027-01-09. X7, found by an outside test of the wallet and the service.
+Mended in part. 2027-01-09. X7, found by an outside test of the wallet and the service.
 
 ## How it showed
 

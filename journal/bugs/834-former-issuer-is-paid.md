@@ -1,6 +1,6 @@
 # 834. A payment to a former issuer is confirmed, and no wallet can spend it
 
-Mended. 2027-01-09. K24, found by [the attack on the formats](../format-attack.md).
+Mended in part. 2027-01-09. K24, found by [the attack on the formats](../format-attack.md).
 
 ## How it showed
 
@@ -35,3 +35,7 @@ After three successions, a second tester's 18 payments, reservations and lists t
 
 A store now saves the longest lineage that it has been told, so an outage does not make it forget (`TestAFormerIssuerIsNotPaidWhileTheClusterCannotTellTheLineage`).
 One that was never told has only the address, which is like any other.
+
+## The expected failure
+
+`TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage`.

@@ -1,6 +1,6 @@
 # 846. A mirror that returns after a restore without it pays and sells twice
 
-Mended. 2027-01-09. Found by a test of the clients.
+Mended in part. 2027-01-09. Found by a test of the clients.
 
 ## How it showed
 

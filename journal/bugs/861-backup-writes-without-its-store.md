@@ -1,6 +1,6 @@
 # 861. A backup writes to the host's own disk when its store is not mounted
 
-Mended. 2027-01-09. It was in 1bac1a95. Its id is X8, with K21.
+Mended in part. 2027-01-09. It was in 1bac1a95. Its id is X8, with K21.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 871. A rotation, or a new founding of the map, ends the alarm for a dead backup
 
-Mended. 2027-01-09. It was in 1bac1a95.
+Mended in part. 2027-01-09. It was in 1bac1a95.
 
 ## How it showed
 
@@ -26,3 +26,7 @@ An outside test found that the new replicas said "no store was here" of a backup
 One lead stays open: after a new founding, a live backup ends the wait for a dead one whose credential has the same name.
 
 A later tester found that the new credential was refused an empty store too, once the lost one had been revoked. Only the serial that was awaited is now refused, which the same test covers.
+
+## The expected failure
+
+`TestADeadBackupIsStillMissedByAReplicaWithANewDisk`.

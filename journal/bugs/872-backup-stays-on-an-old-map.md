@@ -1,6 +1,6 @@
 # 872. A backup stays on an old map, and is called sound
 
-Mended. 2027-01-09. It was in 1bac1a95.
+Mended in part. 2027-01-09. It was in 1bac1a95.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ The test is `TestABackupClaimsNothingByAMapThatTheGroupsHaveLeftBehind`. Nodes o
 
 A store that 1bac1a95 wrote in this state still verified. `verify` now goes by the coordinators' own logs too, and fails if a shard that owns ranges at their end, or a home, has no log (`TestAStoreThatLacksAShardWhichItsMapNeverHadDoesNotVerify`).
 It does not notice a shard that was also drained again in that time. The plan of a restore lists that shard's payments as lost.
+
+## The expected failure
+
+`TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify`.

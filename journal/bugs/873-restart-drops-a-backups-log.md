@@ -1,6 +1,6 @@
 # 873. A replica that restarts drops the log that a stopped backup needs
 
-Mended. 2027-01-09. It was in 1bac1a95. Its id is K22.
+Mended in part. 2027-01-09. It was in 1bac1a95. Its id is K22.
 
 ## How it showed
 
@@ -18,3 +18,7 @@ The file is beside the data directory, whose formats could change only with a le
 ## Cost
 
 A restart can prolong a dead backup's hold by a day, within `log_kept_bytes`. A backup that stops for longer than that much log lasts still has a gap, an alarm and a new base, since no finite disk covers every absence.
+
+## The expected failure
+
+`TestABackupThatStopsForLongerThanTheLogLastsHasNoGap`.

@@ -1,6 +1,6 @@
 # 881. The status calls a site spare whose checkers are the only ones that work
 
-Mended. 2027-01-09. It is X18 and X19 in the list of bugs at 1bac1a95, and broke A1 and A4.
+Mended in part. 2027-01-09. It is X18 and X19 in the list of bugs at 1bac1a95, and broke A1 and A4.
 
 ## How it showed
 

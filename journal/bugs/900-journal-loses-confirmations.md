@@ -55,3 +55,7 @@ To keep the files small, that mend confirmed a payment by a line with only its r
 Each confirmation has its bytes again, and all copies are claimed of a payment that only a question confirmed. The test is `TestTheBytesThatWereConfirmedAreClaimed`. Nobody has attacked that last form.
 
 A second reader's report: "Read, and not run. A program whose home disk fills up now gets no confirmations, though it never asked for a journal." That is mended.
+
+## The expected failure
+
+`TestAConfirmationIsClaimedThoughTheDefaultJournalFailed` shows the default journal's gap.

@@ -1,6 +1,6 @@
 # 901. A lost mint hides a lost redeem from a restore
 
-Mended. 2027-01-09. K6 in the list of 1bac1a95.
+Mended in part. 2027-01-09. K6 in the list of 1bac1a95.
 
 ## How it showed
 

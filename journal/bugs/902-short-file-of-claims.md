@@ -1,6 +1,6 @@
 # 902. An old or short file of claims speaks for its provider
 
-Mended. 2027-01-09. K7 in the list of 1bac1a95.
+Mended in part. 2027-01-09. K7 in the list of 1bac1a95.
 
 ## How it showed
 
@@ -30,3 +30,7 @@ If every node is destroyed, nothing says when the cluster stopped, so a file tha
 
 We first went by the earliest record, so one retired host with a slow clock cancelled the check. Files from a damaged journal, or an empty directory, also said that they were whole. Both are mended.
 So did those of a wallet that is stale, or was in the time asked for. `wallet claims` now writes its file without that line, and exits with 1, and the service sets `mayLack`. The test is `TestAWalletThatHasLostHistoryDoesNotSayThatItsClaimsAreWhole`.
+
+## The expected failure
+
+`TestAPlanNamesAProviderThatHasLeftAWalletOut`.

@@ -112,7 +112,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [147](147-manifest-of-another-length.md) | A manifest that has lost or gained a few bytes counts as lost, though its first copy is whole | mended |
 | [148](148-every-log-lacks-another-entry.md) | A group stops for good if each replica has lost a different committed entry | mended |
 | [149](149-serve-deletes-a-neighbour.md) | Serving a store deletes a file beside it, and one failed accept ends the serving | mended |
-| [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | mended |
+| [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | mended in part |
 | [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | mended |
 | [152](152-map-stands-still-on-a-slow-network.md) | On a slow network jobs stand still, and no credential can be revoked | mended |
 | [153](153-no-dial-over-a-second.md) | With real round trips of over a second, no connection between nodes can be opened | mended |
@@ -148,7 +148,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [184](184-breaking-link-holds-up-a-poll.md) | A connection that is reset every few seconds holds up a poll for good | mended |
 | [185](185-serve-removes-its-successors-socket.md) | A `Serve` that ends late removes its successor's socket | mended |
 | [186](186-failed-founding-takes-effect-later.md) | A founding of the map that failed takes effect later, and undoes a revocation and a shard | mended |
-| [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
+| [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended in part |
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
 | [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | mended |
@@ -318,7 +318,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [808](808-cancel-hides-the-balance.md) | A cancel hides the balance | mended |
 | [809](809-cancel-fills-the-disk.md) | Repeats of a cancel fill the disk | mended |
 | [810](810-anothers-redeem-is-booked.md) | Another wallet's redeem is booked | mended |
-| [811](811-spent-coin-is-listed-as-lost.md) | A recheck lists a good sale as lost | mended |
+| [811](811-spent-coin-is-listed-as-lost.md) | A recheck lists a good sale as lost | mended in part |
 | [812](812-early-capture-spoils-later-ones.md) | An early capture spoils all later ones | mended |
 | [813](813-cancel-unpays-a-sale.md) | After a restore, a cancel unpays a good sale | mended |
 | [814](814-paid-key-is-called-rejected.md) | An old copy calls a paid key rejected | mended |
@@ -328,10 +328,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [818](818-old-key-unpays-the-outcomes.md) | A refused list calls lines unpaid that a later one has paid | mended |
 | [819](819-unfinished-list-holds-up-others.md) | A list that cannot finish holds up every later one | mended |
 | [830](830-ditto-marks-drop-payees.md) | Ditto marks drop payees from a list | mended |
-| [831](831-comma-splits-an-amount.md) | An unquoted `1,250.00` is paid as 1.00 | mended |
+| [831](831-comma-splits-an-amount.md) | An unquoted `1,250.00` is paid as 1.00 | mended in part |
 | [832](832-wrong-column-is-paid.md) | Another column is taken for the amount | mended |
 | [833](833-no-note-is-kept.md) | A wallet that can keep no note pays twice after its directory is put back | mended |
-| [834](834-former-issuer-is-paid.md) | A payment to a former issuer is confirmed, and no wallet can spend it | mended |
+| [834](834-former-issuer-is-paid.md) | A payment to a former issuer is confirmed, and no wallet can spend it | mended in part |
 | [835](835-bare-ref-is-called-rejected.md) | `kestrel payment` calls a mistyped ref rejected | mended |
 | [836](836-order-booked-early.md) | An order is booked at its first submission | mended |
 | [837](837-pay-mjs-says-unpaid.md) | `pay.mjs` exits with "not paid" for a confirmed payment | mended |
@@ -343,7 +343,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [843](843-signature-taken-for-utf-16.md) | A phone's signature is refused if it begins like a byte order mark | mended |
 | [844](844-decimals-taken-for-minor-units.md) | The service takes "25.00" for 25 minor units | mended |
 | [845](845-small-answers-of-the-service.md) | Five small wrong answers of the service | mended |
-| [846](846-mirror-returns.md) | A mirror that returns after a restore without it pays and sells twice | mended |
+| [846](846-mirror-returns.md) | A mirror that returns after a restore without it pays and sells twice | mended in part |
 | [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | mended for `keyVersion` in JSON |
 | [848](848-receipt-url-changes.md) | `Pay` says "delivering" for a new `receiptUrl`, and never posts there | mended |
 | [849](849-stale-service-swallows-receipts.md) | A stale service takes receipts that its latest copy never gets | mended |
@@ -351,7 +351,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [851](851-no-proofs-after-add-coordinator.md) | An idle validator gives no proofs after `add-coordinator` | mended |
 | [852](852-no-proofs-on-slow-links.md) | No site gives a proof once round trips pass a second | mended |
 | [860](860-backup-misses-a-shards-life.md) | A backup that missed a shard's whole life is called sound | mended |
-| [861](861-backup-writes-without-its-store.md) | A backup writes to the host's own disk when its store is not mounted | mended |
+| [861](861-backup-writes-without-its-store.md) | A backup writes to the host's own disk when its store is not mounted | mended in part |
 | [862](862-prune-trusts-an-altered-base.md) | Pruning removes good bases beside an altered one, and a restart ends alarms | mended |
 | [863](863-backup-is-current-by-unapplied-logs.md) | A backup calls itself current while its replicas lag behind their disks | mended |
 | [864](864-stalled-listing-hangs-the-backup.md) | One stalled listing hangs the backup and its commands | mended |
@@ -360,12 +360,12 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [867](867-prune-removes-a-builds-files.md) | Pruning removes files that a build uses | mended |
 | [868](868-bases-share-a-damaged-volume.md) | Later bases share a damaged volume | mended |
 | [869](869-drained-shard-may-lack-its-end.md) | The plan doubts the end of a drained shard's log | mended |
-| [870](870-backup-stalls-on-long-round-trips.md) | A backup stalls over long round trips | mended in part |
-| [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended |
-| [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended |
-| [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended |
+| [870](870-backup-stalls-on-long-round-trips.md) | A backup stalls over long round trips | mended, but for [1721](1721-interrupted-base-never-ends.md) |
+| [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended in part |
+| [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended in part |
+| [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended in part |
 | [880](880-replacing-the-authority-takes-the-map-back.md) | Replacing the authority takes the map back to an old version | mended |
-| [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended |
+| [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended in part |
 | [882](882-a-third-checker-is-never-used.md) | Replacing the checkers stops payments | mended |
 | [883](883-one-node-holds-up-a-job.md) | One node that is partly cut off holds up a job for ever | mended, but for the cases at the end |
 | [884](884-the-status-is-critical-while-test-payments-settle.md) | The status is critical while its own test payments settle | mended |
@@ -373,8 +373,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [886](886-a-new-disk-loses-the-choice-of-anchors.md) | A new disk loses the choice of anchors | mended |
 | [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
 | [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a disk |
-| [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
-| [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended |
+| [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended in part |
+| [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended in part |
 | [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
 | [904](904-power-cut-after-a-move.md) | A power cut just after directories were moved loses them | mended |
 | [905](905-old-directory-empties-the-archive.md) | One start on an old directory empties the archive | mended |
@@ -409,14 +409,14 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1043](1043-anchors-command-records-nothing.md) | `kestrel anchors` and `kestrel archive` report success and record nothing | mended |
 | [1044](1044-no-claims-after-expiry.md) | Nobody can sign claims once the authority has expired | mended |
 | [1045](1045-build-drops-a-claimed-succession.md) | A build leaves out a succession that was claimed | partly mended |
-| [1046](1046-build-is-dated-ahead.md) | A build whose clock was ahead sets the new cluster's time | partly mended |
+| [1046](1046-build-is-dated-ahead.md) | A build whose clock was ahead sets the new cluster's time | mended, with [1720](1720-restored-time-is-ahead.md) |
 | [1047](1047-revoked-provider-is-not-named.md) | The plan does not ask for a revoked provider's claims | mended |
 | [1048](1048-kept-bundle-puts-files-back.md) | A kept first bundle puts back its cluster file and credentials | mended, but for hosts behind address translation |
 | [1080](1080-admitted-after-a-pause.md) | A paused coordinator confirms payments long after their expiry | mended |
 | [1081](1081-settled-order-is-refused.md) | The repeat of a settled order is refused in an outage | mended |
 | [1082](1082-void-mint-stays-pending.md) | A mint that is pending when the issuer changes stays pending | mended |
 | [1083](1083-old-holders-mint-at-a-silent-coordinator.md) | The old holders can mint at a coordinator that missed `issuer expect` | mended from level 2 on |
-| [1084](1084-first-issuer-redeems-again.md) | The first issuer can redeem after it has been replaced | mended from level 2 on |
+| [1084](1084-first-issuer-redeems-again.md) | The first issuer can redeem after it has been replaced | mended in part |
 | [1085](1085-absent-shard-stops-a-coordinator.md) | One absent shard makes a coordinator refuse every payment | mended from level 2 on |
 | [1086](1086-one-validator-fools-the-issuers-report.md) | One stolen validator can fool `issuer report` | mended |
 | [1087](1087-refused-finalise-raises-the-level.md) | A refused `upgrade finalise` raises the level by one | mended |
@@ -426,7 +426,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1091](1091-leader-without-its-archive-stays.md) | A leader whose archive is away does not hand over | mended |
 | [1092](1092-forged-move-number.md) | A forged move number stops all later moves of a shard | partly mended, from level 2 on |
 | [1093](1093-old-keys-and-map-spoil-an-audit.md) | A validator whose keys and map have both gone back spoils an audit | mended |
-| [1094](1094-unsaved-redeem-holds-its-coins.md) | A redeem whose file was never written holds its coins | mended |
+| [1094](1094-unsaved-redeem-holds-its-coins.md) | A redeem whose file was never written holds its coins | mended in part |
 | [1120](1120-revocation-is-confirmed-too-soon.md) | A revocation is confirmed while only the map has it | mended in part |
 | [1121](1121-connections-outlive-their-credentials.md) | Connections outlive their certificates, and waiting calls their revocation | mended |
 | [1122](1122-one-copy-under-a-retired-authority.md) | One copy that a retired authority signed can become the map | mended |
@@ -436,16 +436,16 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1126](1126-where-a-revocation-does-not-hold.md) | Where a revocation still does not hold | open |
 | [1127](1127-restart-renews-the-ration.md) | A validator's restart grants each provider a fresh ration | mended |
 | [1128](1128-node-with-no-map-bears-one-out.md) | A node with no copy of the map counts as holding the asker's | mended |
-| [1129](1129-open-faults-of-the-operators-tools.md) | Open faults of the status, the limits and slow networks | open |
+| [1129](1129-open-faults-of-the-operators-tools.md) | Open faults of the status, the limits and slow networks | superseded |
 | [1160](1160-archive-arrives-after-the-start.md) | An archive that arrives after a restored cluster has started is never taken up | mended |
-| [1161](1161-archive-that-hangs.md) | An archive that hangs goes unreported, or holds up a start | mended |
+| [1161](1161-archive-that-hangs.md) | An archive that hangs goes unreported, or holds up a start | mended in part |
 | [1162](1162-slow-replica-never-gets-ahead.md) | A replica that is slow to fetch or load a checkpoint never gets ahead | mended, within a bound |
 | [1163](1163-source-is-dropped-for-its-own-traffic.md) | A replica keeps dropping the source of its checkpoint | mended |
 | [1164](1164-far-replica-never-votes.md) | A wiped replica that is far from the other sites never votes again | mended |
 | [1165](1165-second-exec.md) | A node executes its program a second time at each start | mended, if that was the cause |
-| [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended |
+| [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended in part |
 | [1167](1167-forgotten-verdict.md) | A directory that is put back forgets that its state was outvoted | no bug |
-| [1168](1168-all-disks-fill.md) | All sites' disks fill at once | no loss |
+| [1168](1168-all-disks-fill.md) | All sites' disks fill at once | open, with no loss |
 | [1169](1169-logs-without-a-bound.md) | A log grows without a bound while no second state can confirm it | mended, but for a wait that is forced |
 | [1170](1170-frames-larger-than-a-trial.md) | A leader that loses only frames of over 9 KiB stays | mended from level 2 |
 | [1171](1171-faults-of-replicas-that-stay-open.md) | Faults of replicas that were read again, and stay open | open |
@@ -454,11 +454,11 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1202](1202-check-misses-spare-sites-and-lost-writes.md) | The independent check passes a false count of spare sites, and loses no unsynced write | partly mended |
 | [1203](1203-check-blames-the-cluster-for-its-own-slowness.md) | The independent check blames the cluster for its own slowness | mended as far as reading showed |
 | [1220](1220-keys-and-records-are-not-durable.md) | A new key, and a restore's record, may not survive a power cut | mended |
-| [1300](1300-time-locks-after-a-restore.md) | Time locks open early after a restore | partly mended |
+| [1300](1300-time-locks-after-a-restore.md) | Time locks open early after a restore | mended, by [1720](1720-restored-time-is-ahead.md) |
 | [1301](1301-no-time-from-a-new-host.md) | A coordinator admits nothing while one of its three voters is a new host | mended |
 | [1302](1302-young-coordinator-outlasts-the-retention.md) | A coordinator that is younger than the retention keeps outcomes too long | mended |
 | [1303](1303-limits-that-no-rule-removes.md) | Wrong memory, a lone wrong state, and a time that stays ahead | open |
-| [1304](1304-two-clones-and-a-reboot-hold-up-the-map.md) | A simulated move never ends after two clones and a reboot | fixed |
+| [1304](1304-two-clones-and-a-reboot-hold-up-the-map.md) | A simulated move never ends after two clones and a reboot | mended |
 | [1340](1340-groups-miss-their-turns.md) | A wrong clock or slow disks keep groups from moving together | mended |
 | [1341](1341-starved-replicas-measure-nothing.md) | Starved replicas never lengthen their timeouts, and keep losing their leaders | partly mended |
 | [1342](1342-slow-disks-spoil-elections.md) | On equally slow disks, most elections need several rounds | partly mended |
@@ -475,9 +475,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1383](1383-flood-from-many-addresses.md) | A flood from many addresses keeps providers from connecting | mended, where anything tells the provider from the flood |
 | [1384](1384-restarted-client-forgets-revocations.md) | A client that starts again has forgotten who is revoked | mended, for a client that has run before and keeps state |
 | [1385](1385-one-caller-fills-a-small-validator.md) | One caller can use up a small validator's memory | mended for one caller |
-| [1386](1386-forgeries-double-the-cost.md) | A few forgeries double the cost of everybody's signatures | open |
+| [1386](1386-forgeries-double-the-cost.md) | A few forgeries double the cost of everybody's signatures | mended in part |
 | [1387](1387-unread-connections-at-several-sites.md) | Connections that are heard but not read hold payments for four seconds | mended, in the sender's model |
-| [1388](1388-client-clock-and-addresses.md) | A client misreads the time on slow links or after a step, and misses a moved host | mended, but for a short window with a very low limit |
+| [1388](1388-client-clock-and-addresses.md) | A client misreads the time on slow links or after a step, and misses a moved host | mended |
 | [1389](1389-limits-of-the-providers-protocol.md) | Three limits of the provider's protocol | open |
 | [1420](1420-fresh-wallet-needs-every-coordinator.md) | A wallet that has just been opened needs every coordinator | mended |
 | [1421](1421-service-waits-for-marks.md) | The service's payments take over two seconds at its start, or as two sites vanish | mended in part |
@@ -490,35 +490,35 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1428](1428-old-store-looks-back-a-day.md) | A copy from before the upgrade looks back only a day for marks | mended |
 | [1429](1429-crash-leaves-no-mark.md) | A sale gets no mark if the wallet is killed just after it | mended |
 | [1430](1430-rejected-order-settles.md) | A rejected order settles after a restore | mended |
-| [1431](1431-clock-step-upsets-the-marks.md) | A step of the host's clock makes a store stale, or ends its marks | mended |
+| [1431](1431-clock-step-upsets-the-marks.md) | A step of the host's clock makes a store stale, or ends its marks | mended in part |
 | [1432](1432-second-list-waits-and-pays.md) | A second try at a list waits for the first, and then pays it all again | mended |
-| [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended |
-| [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended |
-| [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended |
+| [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended in part |
+| [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended in part |
+| [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended in part |
 | [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | partly mended |
 | [1462](1462-build-does-not-use-all-its-evidence.md) | A restore passes over evidence of a lost succession, a wrong clock or a short file | partly mended |
 | [1463](1463-status-overstates-spare-sites.md) | The status counts on shared machines, removed files and ways that lose jumbo packets | partly mended |
-| [1464](1464-fork-hides-a-revocation.md) | A node on one side of a fork admits whom the other has revoked | mended |
-| [1465](1465-founding-from-parts-of-sites.md) | `refound-map` loses a confirmed revocation if only parts of three sites answer | mended |
+| [1464](1464-fork-hides-a-revocation.md) | A node on one side of a fork admits whom the other has revoked | mended in part |
+| [1465](1465-founding-from-parts-of-sites.md) | `refound-map` loses a confirmed revocation if only parts of three sites answer | mended in part |
 | [1466](1466-renewed-certificate-stays-good.md) | A renewed node's old certificate stays good | open |
 | [1467](1467-retired-authority-extends-a-store.md) | A retired authority can add to a backup's store | partly mended |
 | [1468](1468-returning-site-never-learns-the-map.md) | A returning site whose admin ports are blocked never learns of a move | mended |
-| [1469](1469-backups-clock-sets-the-restored-time.md) | A slow clock on the backup's host puts a restored cluster's time ahead | mended |
+| [1469](1469-backups-clock-sets-the-restored-time.md) | A slow clock on the backup's host puts a restored cluster's time ahead | mended in part |
 | [1470](1470-status-leaves-ways-untried.md) | The status counts on four kinds of way that it never tried | mended |
 | [1471](1471-new-replica-without-a-map-is-never-founded.md) | A new shard that first starts after `authority replace` is never founded | mended |
-| [1472](1472-jobs-and-revocations-time-out-on-slow-networks.md) | Jobs stand still, and revocations time out, once round trips take over two seconds | mended |
-| [1473](1473-small-faults-of-the-operators-tools.md) | Small faults of restores, anchors and rotations | mended |
+| [1472](1472-jobs-and-revocations-time-out-on-slow-networks.md) | Jobs stand still, and revocations time out, once round trips take over two seconds | mended in part |
+| [1473](1473-small-faults-of-the-operators-tools.md) | Small faults of restores, anchors and rotations | mended in part |
 | [1474](1474-status-starves-a-shared-machine.md) | The status costs groups their leaders, and is then critical | partly mended |
 | [1475](1475-removed-node-under-a-new-authority.md) | After a change of authority, a removed node's kept directory holds up the next | partly mended |
 | [1500](1500-thin-link-changes-source.md) | Behind a thin link, a replica keeps changing the source of its checkpoint | mended in part |
 | [1501](1501-overlapping-audits-wait.md) | While a shard is away, overlapping audits take over a minute to say "try again" | mended |
-| [1502](1502-nodes-share-a-cgroup.md) | Nodes that share a cgroup each count its whole limit | mended |
+| [1502](1502-nodes-share-a-cgroup.md) | Nodes that share a cgroup each count its whole limit | mended in part |
 | [1503](1503-scrub-takes-months.md) | Rot in old outcomes goes unseen for months | mended, within a bound |
 | [1540](1540-copies-of-look-ups-swamp-a-shard.md) | Copies of look-ups swamp a busy shard | mended |
 | [1600](1600-second-site-doubles-the-work.md) | Asking a second site doubles the work, so one machine misses the peak | mended at level 2, but for some waits |
 | [1601](1601-ledger-check-holds-answers.md) | The check of the ledger holds answers for six seconds after an outage | open |
 | [1602](1602-second-lost-site-is-left-late.md) | During a backlog, a client leaves a second lost site two seconds late | mended, in the sender's model |
-| [1603](1603-replaced-map-credentials-stop-a-client.md) | Three replaced credentials of the map keep a new client from starting | mended |
+| [1603](1603-replaced-map-credentials-stop-a-client.md) | Three replaced credentials of the map keep a new client from starting | mended in part |
 | [1604](1604-saved-roll-outlasts-its-authority.md) | A saved roll outlasts the authority that it rests on | mended |
 | [1640](1640-away-archives-hide-a-lossy-leader.md) | While the archives are away, a lossy leader stays | mended |
 | [1641](1641-slow-clock-holds-time-back.md) | One slow clock beside two lost sites makes payments wait ever longer | mended, but for a clock that runs slowly |
@@ -528,7 +528,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1683](1683-partition-while-a-clone-takes-over.md) | A partition stops payments if it comes just as a clone takes its original's place | open, and forced |
 | [1684](1684-restarts-amid-moves.md) | Restarts in the middle of moves, beside two lost sites, pass ten seconds | open, and traced in part |
 | [1685](1685-right-disk-after-an-old-one.md) | The right disk is unproven after a start on an old one | open |
-| [1720](1720-restored-time-is-ahead.md) | A restored cluster's time is ahead of its hosts' | mended |
+| [1720](1720-restored-time-is-ahead.md) | A restored cluster's time is ahead of its hosts' | mended in part |
 | [1721](1721-interrupted-base-never-ends.md) | A base that is interrupted may never end | mended for old outcomes |
 | [1722](1722-job-waits-for-a-hidden-leader.md) | A job waits for a leader that the map cannot reach | mended |
 | [1723](1723-finalise-passes-a-silent-backup.md) | An upgrade is finalised past a silent backup | mended |
@@ -537,7 +537,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1761](1761-old-copy-calls-a-capture-unpaid.md) | An old copy calls a capture unpaid after its deadline | mended |
 | [1762](1762-two-releases-share-a-stores-lists.md) | Two releases that share a store pay a list twice | mended |
 | [1763](1763-commands-send-no-owed-mark.md) | The commands never send a mark that is owed | mended |
-| [1764](1764-running-old-copy-repeats-calls.md) | A running old copy repeats calls that come together | mended |
+| [1764](1764-running-old-copy-repeats-calls.md) | A running old copy repeats calls that come together | mended in part |
 | [1765](1765-null-refunds-a-whole-sale.md) | An amount of null refunds a whole sale | mended |
 | [1766](1766-prepared-order-has-no-mark.md) | An old copy prepares a second order under one key | mended |
 | [1767](1767-cancelled-redeem-returns.md) | A cancelled redeem settles after a restore | mended |
