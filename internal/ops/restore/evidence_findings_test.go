@@ -44,7 +44,7 @@ func TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify(t *testing.T) {
 		d.log(home, must(hex.DecodeString(entry)))
 	}
 	d.ship()
-if _, err := d.verify(); err == nil {
+	if _, err := d.verify(); err == nil {
 		t.Error("it verifies")
 	}
 }
