@@ -235,13 +235,16 @@ func (d *Sender) Tick(now time.Duration) {
 	}
 }
 
-// steadyInterval is the time between ticks while payments keep coming, and none has to wait.
+// steadyInterval is the time between ticks while payments keep coming and none has to wait, or while the link is full.
 // A message costs its validator as much as some tens of payments do.
 const steadyInterval = 4 * TickInterval
 
 // NextInterval returns the time until the next tick, given how many payments were accepted for the last.
 // Steady ticks fall just before the home validator closes a batch, so that a payment does not wait for both.
 func (d *Sender) NextInterval(accepted int) time.Duration {
+	if d.now < d.window.fullUntil { // sooner ticks would send no more, but in smaller messages, whose headers take room on the link
+		return steadyInterval
+	}
 	if accepted > 1 && len(d.fresh)+d.moved.size == 0 && d.now > d.probeUntil {
 		offBeat := (d.sendBy - d.now - TickInterval) % steadyInterval
 		return TickInterval + (offBeat+steadyInterval)%steadyInterval

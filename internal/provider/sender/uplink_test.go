@@ -276,3 +276,24 @@ func TestTheLargestPaymentCrossesASmallLink(t *testing.T) {
 		t.Errorf("it was sent %d times", m.counters.Copies.Load())
 	}
 }
+
+// Bug 2060. Every message has headers, which take payments' room on the link.
+func TestABacklogCrossesAFullLinkInFewMessages(t *testing.T) {
+	const perSecond = 2000
+	m := thinModel(perSecond * len(purchase) * 2)
+	m.run(5*time.Second, perSecond, purchase)
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return unavailable }
+	m.run(25*time.Second, perSecond, purchase)
+	m.judge = working
+	m.run(5*time.Second, perSecond, purchase)
+	var intervals time.Duration
+	const ticks = 400
+	for range ticks {
+		m.run(TickInterval, perSecond, purchase)
+		intervals += m.NextInterval(perSecond / int(time.Second/TickInterval))
+	}
+	if mean := intervals / ticks; mean < steadyInterval {
+		t.Errorf("with its link full, the sender asks for a tick every %v", mean)
+	}
+}
