@@ -85,7 +85,7 @@ func (w remoteWallet) TakeToken(ctx context.Context, _ Cluster, t Token, neededU
 		return false, err
 	}
 	out, _, err := ask[walletapi.TakeTokenResponse](ctx, w.remote, "TakeToken", &walletapi.TakeTokenRequest{Owner: w.name, Key: key, Token: t.String(), NeededUntil: stampOf(neededUntil), NeededForSeconds: o.lastingSeconds()})
-	return out.GetRepeated(), err
+	return out.GetRepeated(), maybeTaken(err)
 }
 
 func (h handler) capture(ctx context.Context, w *Wallet, in *walletapi.CaptureRequest) (*walletapi.CaptureResponse, error) {

@@ -65,7 +65,11 @@ func (a account) addList(key string) (number uint64, beside []string) {
 func (a account) listsAfter(own keyUse) []string {
 	return slices.DeleteFunc(a.listKeys(), func(key string) bool {
 		use, _ := a.keyRow(key)
-		return cmp.Or(cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)) <= 0
+		byNumber, byTime := cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)
+		if use.Number == 0 || own.Number == 0 { // an earlier release numbers no list, and may have had the store at any time
+			return cmp.Or(byTime, byNumber) <= 0
+		}
+		return cmp.Or(byNumber, byTime) <= 0
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -35,6 +36,36 @@ func TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid(t *testing.T) {
 			if p, err := w.Submit(ctx, l, signed(order)); !p.Result.Confirmed() {
 				t.Errorf("an order is %s: %v", p.Result, err)
 			}
+		}
+	}
+}
+
+// Only the outcome of every copy shows that none of them spent the coins, and a call keeps nothing of what it has learnt.
+func TestAnOldOrderIsFoundVoidUnderARateLimit(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.store.SendNoMarks()
+	must(w.PrepareMint(ctx, l, w.Address(), 7, 100*window))
+	must(w.Submit(ctx, l, signed(must(w.PrepareMint(ctx, l, w.Address(), 8, 0)))))
+	l.elapsed = 50 * window
+	for range 20 {
+		if _, err := w.Orders(ctx, &ledgerOnBudget{l, 40}); err == nil {
+			return
+		}
+	}
+	t.Error("no repeat lists the orders")
+}
+
+func TestASuccessionMakesAnEarlierRedeemVoid(t *testing.T) {
+	l, ctx, heir, w := newUpgraded(), t.Context(), money.GenerateKey(), create(t)
+	redeem := must(funded(t, l.ledger, 100).PrepareRedeem(ctx, l, 50, time.Hour))
+	l.successor = heir.Owner()
+	succession := signed(must(w.PrepareSuccession(ctx, l, heir.Owner(), 0)))
+	check(succession.Sign(heir))
+	p := must(w.Submit(ctx, l, succession))
+	left, _ := p.Leaves(p.ID())
+	for lineage, want := range map[*money.Lineage]wallet.OrderState{nil: wallet.OrderOpen, left.Lineage: wallet.OrderVoid} {
+		if got := must(create(t).Orders(ctx, ledgerWithLineage{l, lineage}, redeem))[0].State; got != want {
+			t.Errorf("after %d successions the redeem is %s", lineage.Len(), got)
 		}
 	}
 }

@@ -74,6 +74,25 @@ func (c *payingCommand) withExitCodes(repeatable func(args []string) bool) *cobr
 	return c.cmd
 }
 
+// addSaleKey gives a key to a command that takes a receipt or a token. It returns a function for the wallet's options.
+func addSaleKey(cmd *cobra.Command) func() []wallet.PayOption {
+	key := cmd.Flags().String(keyFlag, "", "your own name for this sale, under which a repeat shows the first result, as is needed after exit code 4")
+	return func() []wallet.PayOption {
+		if !cmd.Flags().Changed(keyFlag) {
+			return nil
+		}
+		return []wallet.PayOption{wallet.WithKey(*key)}
+	}
+}
+
+// withSaleExitCode tells a receipt or a token that may have been taken from one that was refused.
+func withSaleExitCode(err error) error {
+	if errors.Is(err, wallet.ErrPending) {
+		return exitError{err, exitNotKnown}
+	}
+	return err
+}
+
 func always([]string) bool { return true }
 func never([]string) bool  { return false }
 

@@ -90,12 +90,18 @@ func takeTokenCommand() *cobra.Command {
 	var until deadlineFlag
 	cmd.Flags().Var(&until, "until", "by when you will have captured; a reservation that ends sooner is refused")
 	cmd.MarkFlagsOneRequired("until")
+	keyed := addSaleKey(cmd)
 	return withToken(cmd, func(ctx context.Context, p payer, t wallet.Token, _ []string) error {
-		if _, err := p.wallet.TakeToken(ctx, p.cluster, t, until.end(), until.options...); err != nil {
-			return err
+		if _, err := p.wallet.TakeToken(ctx, p.cluster, t, until.end(), append(keyed(), until.options...)...); err != nil {
+			return withSaleExitCode(err)
 		}
-		return p.out.print(map[string]any{"reserved": money.JSONAmountOf(t.Amount()), "until": t.Until()},
+		signal.Ignore(syscall.SIGPIPE) // which would end the process before it could say that it has the token
+		err := p.out.print(map[string]any{"reserved": money.JSONAmountOf(t.Amount()), "until": t.Until()},
 			"%d is reserved for you. Nothing is paid unless you capture it by %s.", t.Amount(), t.Until().Format(time.RFC3339))
+		if err != nil {
+			return exitError{fmt.Errorf("the token is good, and the wallet has taken it, but that could not be shown: %w", err), exitPaidUnseen}
+		}
+		return nil
 	})
 }
 

@@ -1,0 +1,56 @@
+package wallet_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+func TestLastMonthsListDoesNotEndOneThatAnEarlierReleaseBegan(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 100)
+	pay := func(key string) error { return errorOf(w.PayList(ctx, l, linesOf(5, 6), wallet.WithKey(key))) }
+	check(pay("jan"))
+	l.before, l.elapsed = away, 3*time.Second
+	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrPending) // which holds the only coin
+	check(w.AsEarlierRelease("feb", func() { pay("feb") }))
+	l.before = nil
+	wantErrorIs(t, pay("feb"), nil)
+	wantSpendable(t, w, 77)
+}
+
+func TestASaleWithNoReplyMayHaveBeenTaken(t *testing.T) {
+	l := newLedger()
+	own, _ := served(t, l, "")
+	w := must(must(wallet.Connect(own.path, "")).Wallet(wallet.DefaultOwner))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	wantErrorIs(t, errorOf(w.Take(ended, l, newLedger().give(w.Address(), 1, 7)[0])), wallet.ErrPending)
+}
+
+// A ledgerOnBudget tells only so many outcomes, as one call can learn under a rate limit.
+type ledgerOnBudget struct {
+	*ledger
+	left int
+}
+
+func (l *ledgerOnBudget) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if l.left -= len(refs); l.left < 0 {
+		return nil, context.DeadlineExceeded
+	}
+	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func TestAnOrderThatHasWaitedSettlesUnderARateLimit(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.store.SendNoMarks()
+	order := signed(must(w.PrepareMint(ctx, l, w.Address(), 7, 100*window)))
+	l.elapsed = 50 * window
+	if p, err := w.Submit(ctx, &ledgerOnBudget{l, 40}, order); !p.Result.Confirmed() {
+		t.Errorf("the order is %s: %v", p.Result, err)
+	}
+}
