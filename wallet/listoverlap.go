@@ -17,7 +17,7 @@ import (
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
 // A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists that have
-// over half of the shorter one's lines, or of those lines' addresses, in common.
+// over half of the shorter one's lines, or of those lines' addresses, in common. Unless the two are identical, it first waits for the other (listturns.go).
 
 // lists is the row of listsTable.
 type lists struct {
@@ -135,14 +135,27 @@ func (a account) firstToShare(keys []string, batches []*batch) (key string, shar
 	return "", 0
 }
 
+func (r *listRun) isFromFile() bool { return r.key.namesContents() || r.options.knownAs != "" }
+
+// mayWaitFor reports whether this list is to be paid once a call has finished another, though it could be taken for a second try at that one.
+// The store has no lines of a list that has yet to make a payment.
+func (r *listRun) mayWaitFor(a account, key string) bool {
+	use, begun := a.keyRow(key)
+	if !begun || use.Terms == r.key.Terms || r.isFromFile() || r.options.giveUp || !r.key.isNew(a) {
+		return false
+	}
+	payments := a.paymentsOfList(key)
+	return len(payments) == 0 || r.resembles(payments)
+}
+
 // suspects returns those of some lists at which this one may be another try.
 func (r *listRun) suspects(a account, keys []string) []string {
-	if r.key.namesContents() || r.options.knownAs != "" {
+	if r.isFromFile() {
 		return keys
 	}
 	return slices.DeleteFunc(keys, func(key string) bool {
 		use, _ := a.keyRow(key)
-		return use.Terms != r.key.Terms && !r.resembles(a.paymentsOfList(key))
+		return use.Terms != r.key.Terms && (r.early || !r.resembles(a.paymentsOfList(key)))
 	})
 }
 

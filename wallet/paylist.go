@@ -11,10 +11,7 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
@@ -218,7 +215,8 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // until a restore of the cluster has lost some of its lines, or another list has paid some that it had left. Then it pays no more.
 //
 // A new list gives [ErrConflict] if a list with mostly the same lines is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
-func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error) {
+// Without those, a list that differs from the other first waits for it, and is paid if a call under the other's key succeeds meanwhile.
+func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) (_ []PayeeResult, err error) {
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
 		return nil, err
@@ -241,22 +239,25 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if err != nil {
 		return nil, maybePaid(err)
 	}
-	var ahead []string
+	results := make([]PayeeResult, len(payees))
+	run := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: results}
 	if !o.dryRun {
+		call := w.joinListQueue(key.Name)
+		defer func() { call.leave(err == nil && ctx.Err() == nil && !o.giveUp) }()
 		if !o.giveUp { // by its turn, a list at which it is a second try will be finished
-			early := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: make([]PayeeResult, len(payees))}
-			if err := w.update(func(a account) error { return cmp.Or(early.begin(a, c), errDryRun) }); errors.Is(err, errUnfinishedList) {
+			early := listRun{key: key, options: o, batches: run.batches, results: make([]PayeeResult, len(payees)), early: true}
+			if err := w.update(func(a account) error {
+				run.ahead = a.unfinishedLists()
+				return cmp.Or(early.begin(a, c), errDryRun)
+			}); errors.Is(err, errUnfinishedList) {
 				return early.results, err
 			}
 		}
-		var done func()
-		if ahead, done, err = w.awaitListTurn(ctx, key.Name); err != nil {
+		if err := w.awaitListTurn(ctx, call, &run); err != nil {
 			return nil, maybePaid(err)
 		}
-		defer done()
 	}
-	results, batches := make([]PayeeResult, len(payees)), batchesOf(key.Name, payees, order)
-	run := listRun{key: key, options: o, batches: batches, results: results, ahead: ahead, unpayable: w.store.checkNotSuccessor(payees, c.Info())}
+	run.unpayable = w.store.checkNotSuccessor(payees, c.Info())
 	err = w.update(func(a account) error {
 		if err := run.begin(a, c); err != nil || !o.dryRun {
 			return err
@@ -277,33 +278,6 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 		err = mark(err, ErrMaybePaid)
 	}
 	return results, cmp.Or(err, run.ended)
-}
-
-// A listQueue lets an owner pay one list at a time. Two at once would each find the same money there, and both stop half way.
-type listQueue struct {
-	turn *semaphore.Weighted
-	mu   sync.Mutex
-	keys []string // of the calls that have the turn, or wait for it
-}
-
-// awaitListTurn also returns the keys of the calls that were ahead of this one.
-func (w *Wallet) awaitListTurn(ctx context.Context, key string) (ahead []string, done func(), _ error) {
-	stored, _ := w.store.listTurns.LoadOrStore(w.name, &listQueue{turn: semaphore.NewWeighted(1)})
-	q := stored.(*listQueue)
-	q.mu.Lock()
-	ahead, q.keys = slices.Clone(q.keys), append(q.keys, key)
-	q.mu.Unlock()
-	leave := func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		i := slices.Index(q.keys, key)
-		q.keys = slices.Delete(q.keys, i, i+1)
-	}
-	if err := q.turn.Acquire(ctx, 1); err != nil {
-		leave()
-		return nil, nil, err
-	}
-	return ahead, func() { leave(); q.turn.Release(1) }, nil
 }
 
 func (w *Wallet) payBatch(ctx context.Context, c Cluster, b *batch) (Payment, error) {
@@ -356,7 +330,8 @@ type listRun struct {
 	options   payOptions
 	batches   []*batch
 	results   []PayeeResult
-	ahead     []string // the keys of the lists that were under way, or waiting, as the call began
+	ahead     []string // the keys of the lists that were under way while the call waited, and at which it may be a second try
+	early     bool     // it has yet to wait for its turn
 	unpayable error    // why no new list may have these payees
 
 	knownNew bool

@@ -19,6 +19,7 @@ func TestLastMonthsListDoesNotEndOneThatAnEarlierReleaseBegan(t *testing.T) {
 	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrPending) // which holds the only coin
 	check(w.AsEarlierRelease("feb", func() { pay("feb") }))
 	l.before = nil
+	check(w.Resume(ctx, l))
 	wantErrorIs(t, pay("feb"), nil)
 	wantSpendable(t, w, 77)
 }

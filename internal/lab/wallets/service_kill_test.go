@@ -45,7 +45,6 @@ func TestKilledServiceEndsWithExactBooks(t *testing.T) {
 	take := func(from string, to int, key, receipt string) {
 		moved(from, customer(to), must(call[walletapi.ReceiveResponse](ctx, b, "Receive", &walletapi.ReceiveRequest{Owner: customer(to), Key: "in " + key, Receipt: receipt})).Amount)
 	}
-	var listed sync.Map // each pair of customers that has been in a list
 	trade := func(key string, from, to int, amount uint64) {
 		payer, payee := customer(from), customer(to)
 		switch rand.N(5) {
@@ -61,10 +60,6 @@ func TestKilledServiceEndsWithExactBooks(t *testing.T) {
 			take(payee, from, key, confirmed(must(call[walletapi.RefundResponse](ctx, b, "Refund", refund)).Payment))
 		case 1:
 			list := &walletapi.PayListRequest{Owner: wallet.DefaultOwner, Key: key, Payees: []*walletapi.Payee{{To: b.addresses[from].String(), Amount: amount}, {To: b.addresses[to].String(), Amount: 7}}}
-			// With the same addresses as an unfinished list, and a line in common, it would be refused as a second try at that one.
-			if _, again := listed.LoadOrStore([2]int{min(from, to), max(from, to)}, true); again {
-				list.Payees[0].Reference, list.Payees[1].Reference = key, key
-			}
 			results := must(call[walletapi.PayListResponse](ctx, b, "PayList", list)).Results
 			take(wallet.DefaultOwner, from, key, results[0].Receipt)
 			take(wallet.DefaultOwner, to, key, results[1].Receipt)

@@ -1,0 +1,103 @@
+package wallet_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// Two lists go to the same two payees, and have one line in common.
+func TestAProgramsSecondListToTheSamePayeesIsPaidOnlyIfItSeesTheFirstThrough(t *testing.T) {
+	a, b := money.GenerateKey().Owner(), money.GenerateKey().Owner()
+	first, second := []wallet.Payee{{To: a, Amount: 1}, {To: b, Amount: 7}}, []wallet.Payee{{To: a, Amount: 2}, {To: b, Amount: 7}}
+	type scene struct {
+		*ledger
+		pay       func(wallet.Cluster, ...wallet.PayOption) error // the first list
+		other     func()                                          // a payment that holds the only coin
+		resume    func()
+		meanwhile *sync.WaitGroup
+	}
+	interrupt := func(s scene) {
+		s.after = away
+		s.pay(s.ledger)
+		s.after = nil
+	}
+	later := func(s scene, steps ...func()) {
+		s.meanwhile.Go(func() {
+			for _, step := range steps {
+				time.Sleep(time.Second)
+				step()
+			}
+		})
+	}
+	repeat := func(s scene) func() { return func() { check(s.pay(s.ledger)) } }
+	for name, c := range map[string]struct {
+		begin func(scene)
+		want  error
+		left  uint64
+	}{
+		"it is running": {func(s scene) {
+			s.meanwhile.Go(func() { check(s.pay(ledgerAfar{s.ledger})) })
+		}, nil, 83},
+		"it is repeated": {func(s scene) { interrupt(s); later(s, repeat(s)) }, nil, 83},
+		"it is repeated once the wallet has paid it": {func(s scene) { interrupt(s); later(s, s.resume, repeat(s)) }, nil, 83},
+		"it is repeated, and had made no payment": {func(s scene) {
+			s.before = away
+			s.other()
+			s.pay(s.ledger)
+			s.before = nil
+			s.resume()
+			later(s, repeat(s))
+		}, nil, 82},
+		"it is abandoned":                         {func(s scene) { interrupt(s) }, wallet.ErrConflict, 92},
+		"it is abandoned, and the wallet pays it": {func(s scene) { interrupt(s); later(s, s.resume) }, wallet.ErrConflict, 92},
+		"it is given up": {func(s scene) {
+			interrupt(s)
+			later(s, func() { s.pay(s.ledger, wallet.GiveUp()) })
+		}, wallet.ErrConflict, 92},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l, ctx := newLedger(), t.Context()
+				w := funded(t, l, 100)
+				s := scene{
+					ledger: l,
+					pay: func(c wallet.Cluster, more ...wallet.PayOption) error {
+						return errorOf(w.PayList(ctx, c, first, append(more, wages)...))
+					},
+					other:     func() { w.Pay(ctx, l, stranger, 1) },
+					resume:    func() { check(w.Resume(ctx, l)) },
+					meanwhile: new(sync.WaitGroup),
+				}
+				c.begin(s)
+				synctest.Wait()
+				wantErrorIs(t, errorOf(w.PayList(ctx, l, second, wallet.WithKey("second"))), c.want)
+				s.meanwhile.Wait()
+				s.resume()
+				wantSpendable(t, w, c.left)
+			})
+		})
+	}
+}
+
+func TestTwoTriesAtAListThatWaitForARepeatPayOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3), wages)), wallet.ErrPending)
+		l.after = nil
+		var tries sync.WaitGroup
+		for _, key := range []string{"one", "two"} {
+			tries.Go(func() { w.PayList(ctx, l, linesOf(1, 2, 4), wallet.WithKey(key)) })
+			synctest.Wait()
+		}
+		must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
+		tries.Wait()
+		wantSpendable(t, w, 87)
+	})
+}
