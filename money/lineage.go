@@ -31,6 +31,9 @@ func (l *Lineage) all() []step {
 // Len returns the number of successions.
 func (l *Lineage) Len() int { return len(l.all()) }
 
+// FirstExpiry returns the expiry of the first succession, which there must be.
+func (l *Lineage) FirstExpiry() int64 { return l.steps[0].succession.Expiry }
+
 // An Authority is what the issuer's next order needs: the coin to spend, and the lineage of its owner.
 type Authority struct {
 	Coin    Coin

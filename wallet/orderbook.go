@@ -17,7 +17,7 @@ type OrderState string
 const (
 	OrderOpen    OrderState = "open" // it may yet settle
 	OrderSettled OrderState = "settled"
-	OrderVoid    OrderState = "void"    // it has lapsed, or its coins have been spent
+	OrderVoid    OrderState = "void"    // it has lapsed, its coins have been spent, or its issuer has been replaced
 	OrderUnknown OrderState = "unknown" // it is too old for the cluster to say
 )
 
@@ -144,6 +144,10 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, er
 		return bookedOrder{}, err
 	}
 	p, err := o.fate(ctx, c)
+	var superseded bool
+	if err == nil && isUndecided(p.Result) {
+		superseded, err = o.isSuperseded(ctx, c)
+	}
 	r := booked.OrderRecord
 	switch {
 	case p.Result.Confirmed():
@@ -151,7 +155,7 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, er
 		r = recordOf(p.Payment, OrderSettled, time.Unix(at, 0))
 	case forgotten(p.Result):
 		r.State = OrderUnknown
-	case p.Result.Final():
+	case p.Result.Final() || superseded:
 		if r.State = OrderVoid; clusterTime(c.Info()).Before(o.Expires()) {
 			return bookedOrder{OrderRecord: r, Open: booked.Open}, err
 		}
@@ -160,6 +164,21 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, er
 		return bookedOrder{OrderRecord: r, Open: booked.Open}, err
 	}
 	return bookedOrder{OrderRecord: r}, err
+}
+
+// isSuperseded reports whether a succession has ended a redeem that spends no authority coin.
+// No copy is admitted after the succession, but one that was admitted before may settle until it has an outcome.
+func (o *Order) isSuperseded(ctx context.Context, c Cluster) (bool, error) {
+	info := c.Info()
+	if o.payment.PassesAuthority() || info.Lineage.Len() == 0 {
+		return false, nil
+	}
+	known := &copies{Order: o}
+	if p, err := known.ask(ctx, c, 0); err != nil || p.Result.Confirmed() {
+		return false, err
+	}
+	undecided := slices.IndexFunc(known.results, isUndecided)
+	return undecided >= 0 && o.expiry(undecided) > info.Lineage.FirstExpiry()+int64(info.AdmissionWindow/time.Second), nil
 }
 
 // fate sends nothing. It returns the copy that is confirmed, or a rejection if none ever can be. Otherwise the result is undecided, or too old to say.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -53,19 +52,4 @@ func TestAnOldOrderIsFoundVoidUnderARateLimit(t *testing.T) {
 		}
 	}
 	t.Error("no repeat lists the orders")
-}
-
-func TestASuccessionMakesAnEarlierRedeemVoid(t *testing.T) {
-	l, ctx, heir, w := newUpgraded(), t.Context(), money.GenerateKey(), create(t)
-	redeem := must(funded(t, l.ledger, 100).PrepareRedeem(ctx, l, 50, time.Hour))
-	l.successor = heir.Owner()
-	succession := signed(must(w.PrepareSuccession(ctx, l, heir.Owner(), 0)))
-	check(succession.Sign(heir))
-	p := must(w.Submit(ctx, l, succession))
-	left, _ := p.Leaves(p.ID())
-	for lineage, want := range map[*money.Lineage]wallet.OrderState{nil: wallet.OrderOpen, left.Lineage: wallet.OrderVoid} {
-		if got := must(create(t).Orders(ctx, ledgerWithLineage{l, lineage}, redeem))[0].State; got != want {
-			t.Errorf("after %d successions the redeem is %s", lineage.Len(), got)
-		}
-	}
 }

@@ -55,3 +55,25 @@ func TestAnOrderThatHasWaitedSettlesUnderARateLimit(t *testing.T) {
 		t.Errorf("the order is %s: %v", p.Result, err)
 	}
 }
+
+func TestASuccessionMakesAnEarlierRedeemVoid(t *testing.T) {
+	l, ctx, heir, treasury := newUpgraded(), t.Context(), money.GenerateKey(), create(t)
+	bank := create(t)
+	bank.receiveAll(t, l.ledger, l.give(bank.Address(), 1, 100))
+	redeem := must(bank.PrepareRedeem(ctx, l, 50, 20*window))
+	l.successor = heir.Owner()
+	succession := signed(must(treasury.PrepareSuccession(ctx, l, heir.Owner(), 0)))
+	check(succession.Sign(heir))
+	p := must(treasury.Submit(ctx, l, succession))
+	left, _ := p.Leaves(p.ID())
+	want := func(lineage *money.Lineage, state wallet.OrderState) {
+		t.Helper()
+		if got := must(bank.Orders(ctx, ledgerWithLineage{l, lineage}, redeem))[0].State; got != state {
+			t.Errorf("%s after %d successions the redeem is %s", l.elapsed, lineage.Len(), got)
+		}
+	}
+	want(left.Lineage, wallet.OrderOpen) // a copy may have been admitted just before
+	l.elapsed = 2 * window
+	want(left.Lineage, wallet.OrderVoid)
+	want(nil, wallet.OrderOpen) // as after a restore that has lost the succession
+}
