@@ -37,7 +37,8 @@ type OrderRecord struct {
 // bookedOrder is a row of orderTable.
 type bookedOrder struct {
 	OrderRecord
-	Open *orderFile `json:"open,omitempty"` // unsigned, while the order is open, or a restore of the cluster could open it again
+	Open    *orderFile    `json:"open,omitempty"` // unsigned, while the order is open, or a restore of the cluster could open it again
+	Expired expiredCopies `json:"expired,omitzero"`
 
 	cancelled bool
 }
@@ -71,6 +72,14 @@ func (a account) book(o *Order, window time.Duration) {
 	}
 }
 
+func (a account) noteExpired(digest money.Digest, e expiredCopies) {
+	var booked bookedOrder
+	if load(a.tx, a.orderKey(digest), &booked) && booked.Open != nil && e.Count > 0 && booked.Expired != e {
+		booked.Expired = e
+		save(a.tx, a.orderKey(digest), booked)
+	}
+}
+
 // Orders adds some orders to the wallet's book, asks the cluster about all that are open, and returns the book, oldest first.
 // The book has every order that the wallet has prepared or submitted. Give it the banks' redeems that the issuer has signed.
 func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]OrderRecord, error) {
@@ -86,6 +95,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 				void[before.Digest] = true
 			}
 			a.book(o, c.Info().AdmissionWindow)
+			a.noteExpired(before.Digest, before.Expired)
 		}
 		return w.checkNetwork(c)
 	})
@@ -98,7 +108,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		if records[i] = booked[i].OrderRecord; booked[i].Open == nil {
 			return nil
 		}
-		now, err := fateOf(ctx, c, booked[i])
+		now, err := w.fateOf(ctx, c, booked[i])
 		if now.State == OrderUnknown && (void[now.Digest] || booked[i].State == OrderVoid) || now.State == OrderOpen && booked[i].cancelled {
 			now.State = OrderVoid
 		}
@@ -107,6 +117,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		}
 		return w.update(func(a account) error {
 			save(a.tx, a.orderKey(records[i].Digest), now)
+			a.noteExpired(records[i].Digest, booked[i].Expired)
 			return nil
 		})
 	})
@@ -138,15 +149,16 @@ func (a account) orders(window time.Duration) []bookedOrder {
 	return all
 }
 
-func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, error) {
+func (w *Wallet) fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, error) {
 	o, err := newOrder(*booked.Open)
 	if err != nil {
 		return bookedOrder{}, err
 	}
-	p, err := o.fate(ctx, c)
+	known := w.copiesOf(o)
+	p, err := known.fate(ctx, c)
 	var superseded bool
 	if err == nil && isUndecided(p.Result) {
-		superseded, err = o.isSuperseded(ctx, c)
+		superseded, err = known.isSuperseded(ctx, c)
 	}
 	r := booked.OrderRecord
 	switch {
@@ -168,37 +180,35 @@ func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (bookedOrder, er
 
 // isSuperseded reports whether a succession has ended a redeem that spends no authority coin.
 // No copy is admitted after the succession, but one that was admitted before may settle until it has an outcome.
-func (o *Order) isSuperseded(ctx context.Context, c Cluster) (bool, error) {
+func (k *copies) isSuperseded(ctx context.Context, c Cluster) (bool, error) {
 	info := c.Info()
-	if o.payment.PassesAuthority() || info.Lineage.Len() == 0 {
+	if k.payment.PassesAuthority() || info.Lineage.Len() == 0 {
 		return false, nil
 	}
-	known := &copies{Order: o}
-	if p, err := known.ask(ctx, c, 0); err != nil || p.Result.Confirmed() {
+	if p, err := k.ask(ctx, c, 0); err != nil || p.Result.Confirmed() {
 		return false, err
 	}
-	undecided := slices.IndexFunc(known.results, isUndecided)
-	return undecided >= 0 && o.expiry(undecided) > info.Lineage.FirstExpiry()+int64(info.AdmissionWindow/time.Second), nil
+	undecided := slices.IndexFunc(k.results, isUndecided)
+	return undecided >= 0 && k.expiry(undecided) > info.Lineage.FirstExpiry()+int64(info.AdmissionWindow/time.Second), nil
 }
 
 // fate sends nothing. It returns the copy that is confirmed, or a rejection if none ever can be. Otherwise the result is undecided, or too old to say.
-func (o *Order) fate(ctx context.Context, c Cluster) (Payment, error) {
-	_, spent, err := lookUp(ctx, c, o.payment.Inputs...) // first, so that a copy which has spent them is then found
+func (k *copies) fate(ctx context.Context, c Cluster) (Payment, error) {
+	_, spent, err := lookUp(ctx, c, k.payment.Inputs...) // first, so that a copy which has spent them is then found
 	if err != nil {
 		return Payment{}, err
 	}
-	known := &copies{Order: o}
-	if p, err := known.findConfirmed(ctx, c); err != nil || p.Result.Confirmed() || forgotten(p.Result) {
+	if p, err := k.findConfirmed(ctx, c); err != nil || p.Result.Confirmed() || forgotten(p.Result) {
 		return p, err
 	}
-	result, last := client.Result{Reason: api.Reason_REASON_UNDECIDED}, o.file.Copies-1
-	switch lapsed := len(known.results) > last && !slices.ContainsFunc(known.results, isUndecided); {
-	case lapsed && known.results[last].Final():
-		result = known.results[last]
+	result, last := client.Result{Reason: api.Reason_REASON_UNDECIDED}, k.file.Copies-1
+	switch lapsed := len(k.results) > last && !slices.ContainsFunc(k.results, isUndecided); {
+	case lapsed && k.results[last].Final():
+		result = k.results[last]
 	case len(spent) > 0:
 		result.Reason = api.Reason_REASON_INPUT_ABSENT
 	case lapsed:
 		result.Reason = api.Reason_REASON_EXPIRED
 	}
-	return Payment{Payment: o.signedCopy(o.copyFor(known.now(c.Info()), c.Info())), Result: result}, nil
+	return Payment{Payment: k.signedCopy(k.copyFor(k.now(c.Info()), c.Info())), Result: result}, nil
 }

@@ -38,18 +38,3 @@ func TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid(t *testing.T) {
 		}
 	}
 }
-
-// Only the outcome of every copy shows that none of them spent the coins, and a call keeps nothing of what it has learnt.
-func TestAnOldOrderIsFoundVoidUnderARateLimit(t *testing.T) {
-	l, ctx, w := newLedger(), t.Context(), create(t)
-	w.store.SendNoMarks()
-	must(w.PrepareMint(ctx, l, w.Address(), 7, 100*window))
-	must(w.Submit(ctx, l, signed(must(w.PrepareMint(ctx, l, w.Address(), 8, 0)))))
-	l.elapsed = 50 * window
-	for range 20 {
-		if _, err := w.Orders(ctx, &ledgerOnBudget{l, 40}); err == nil {
-			return
-		}
-	}
-	t.Error("no repeat lists the orders")
-}

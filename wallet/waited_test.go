@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,41 @@ func TestASuccessionMakesAnEarlierRedeemVoid(t *testing.T) {
 	l.elapsed = 2 * window
 	want(left.Lineage, wallet.OrderVoid)
 	want(nil, wallet.OrderOpen) // as after a restore that has lost the succession
+}
+
+// Only the outcome of every copy shows that none of them spent the coins.
+func TestAnOldOrderIsFoundVoidUnderARateLimit(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.store.SendNoMarks()
+	must(w.PrepareMint(ctx, l, w.Address(), 7, 100*window))
+	must(w.Submit(ctx, l, signed(must(w.PrepareMint(ctx, l, w.Address(), 8, 0)))))
+	l.elapsed = 50 * window
+	for range 20 {
+		if book, err := w.Orders(ctx, &ledgerOnBudget{l, 40}); err == nil {
+			if !slices.ContainsFunc(book, func(o wallet.OrderRecord) bool { return o.Amount == 7 && o.State == wallet.OrderVoid }) {
+				t.Errorf("the book is %+v", book)
+			}
+			return
+		}
+	}
+	t.Error("no repeat lists the orders")
+}
+
+func TestAnOrderThatSettledLongAgoIsFoundUnderARateLimit(t *testing.T) {
+	l, ctx, w, other := newLedger(), t.Context(), create(t), create(t)
+	w.store.SendNoMarks()
+	other.store.SendNoMarks()
+	order := signed(must(w.PrepareMint(ctx, l, stranger, 7, 100*window)))
+	l.elapsed = 25 * window
+	settled := must(w.Submit(ctx, l, order))
+	l.elapsed = 50 * window
+	for range 20 {
+		if p, err := other.Submit(ctx, &ledgerOnBudget{l, 40}, order); err == nil {
+			if !p.Result.Confirmed() || p.ID() != settled.ID() {
+				t.Errorf("the order is %s, as another copy", p.Result)
+			}
+			return
+		}
+	}
+	t.Error("no repeat finds the copy")
 }

@@ -21,7 +21,7 @@ So is a copy of a finished list, which is the same input as next month's.
 
 ## Cost
 
-A program cannot have two lists unfinished that are mostly the same, such as two that share a list's only line. It can give the lines different references.
+A program cannot have two lists unfinished that are mostly the same, such as two that share a list's only line. The second [waits for the first](1821-second-list-is-refused.md).
 
 ## Attack
 

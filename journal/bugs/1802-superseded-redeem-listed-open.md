@@ -1,6 +1,6 @@
 # 1802. A redeem from before a succession is listed as open
 
-Open. 2027-01-09. An outside test of the clients found it.
+Mended. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -10,10 +10,18 @@ Open. 2027-01-09. An outside test of the clients found it.
 
 Such a redeem spends no authority coin, and the book looked only at coins and expiries.
 
-## What was tried
+## Fix
 
-Calling it void once the cluster tells of a succession. On real processes it was still listed as open just after the succession, probably because the validators had yet to learn the lineage. That change was undone. Where [1084](1084-first-issuer-redeems-again.md) lets the first issuer redeem again, it would also call an order void that can settle.
+It is void once the cluster tells of a succession, and every copy that can have been admitted before that has an outcome.
+The book asks again until the order expires, so a restore that loses the succession opens it again.
+
+A first attempt called it void as soon as the cluster told of a succession. That would be wrong of a copy that is in doubt, and just after the succession the validators had yet to tell.
 
 ## Tests
 
-Expected to fail: `TestASuccessionMakesAnEarlierRedeemVoid`.
+`TestASuccessionMakesAnEarlierRedeemVoid`.
+
+## Cost
+
+It is still listed as open for up to two admission windows after the succession, since the wallet cannot tell a copy that is in doubt from one that was never sent.
+Where [1084](1084-first-issuer-redeems-again.md) lets the first issuer redeem again, an order that is listed as void can settle, and is then listed as settled.

@@ -1,6 +1,6 @@
 # 1803. An order that has waited never settles under a rate limit
 
-Partly mended. 2027-01-09. An outside test of the clients found it.
+Mended. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ The wallet asked about every expired copy before it sent one, and kept no progre
 
 ## Fix
 
-It asks about the 17 copies nearest to now. If the order's coins are unspent, no earlier copy has settled. Still open: once the coins are spent or the order has lapsed, it asks about every copy, which needs a longer timeout. Saving that progress has not been tried.
+It asks about the 17 copies nearest to now. If the order's coins are unspent, no earlier copy has settled.
+Otherwise it must ask about every copy. It does that in steps that double, and a call that is cut short notes in the book how many have expired, so that a repeat goes on from there.
 
 ## Tests
 
-`TestAnOrderThatHasWaitedSettlesUnderARateLimit`. Expected to fail: `TestAnOldOrderIsFoundVoidUnderARateLimit`.
+`TestAnOrderThatHasWaitedSettlesUnderARateLimit`, `TestAnOldOrderIsFoundVoidUnderARateLimit` and `TestAnOrderThatSettledLongAgoIsFoundUnderARateLimit`.
 
 ## Cost
 
-One more question about coins, for an order that is over two admission windows old.
+One more question about coins, for an order that is over two admission windows old, and up to about ten more round trips if they are spent.
+The book's row has a new field, which earlier releases ignore. Only "expired" is noted, so copies that the cluster has pruned, or that a restore calls lost, are asked about at each call, with all that follow them.
