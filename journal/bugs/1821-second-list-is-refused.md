@@ -20,10 +20,10 @@ Waiting only for a list that is running would not do, since after a kill either 
 ## Tests
 
 `TestAProgramsSecondListToTheSamePayeesIsPaidOnlyIfItSeesTheFirstThrough` and `TestTwoTriesAtAListThatWaitForARepeatPayOnce`.
-The killed service's test was also run with 4 owners in place of 40, and no two lists the same, so that lists often meet. It failed 3 runs of 3 before the fix, and STRESS after it.
+The killed service's test was also run with 4 owners in place of 40, and no two lists the same, so that lists often meet. It failed 3 runs of 3 before the fix, and passed 23 of 23 after it.
 
 ## Cost
 
 A corrected copy is refused up to 5 s later. Any new list of a program waits likewise for an interrupted one that has made no payment.
 A program that sends a corrected list while it still waits for the first, or goes on repeating that, pays both, as in 1bac1a95: it makes the same calls as one that means both.
-A list that is identical to an unfinished one, or comes from a file, is refused at once as before ([802](802-two-lists-pay-one-line.md)). The killed service's test can draw two identical lists at once, by calculation in under one run of 2,000.
+A list that is identical to an unfinished one, or comes from a file, is refused at once as before ([802](802-two-lists-pay-one-line.md)). The killed service's test can draw two identical lists at once, by calculation in at most one run of 1,000 (35 lists, each beside 23 others, of 780,000 possible).
