@@ -26,6 +26,7 @@ const (
 	heardTable    = 'H' // → heard
 
 	unmarkedTable   = 'U' // → true, from a sale until the store saves the number of its next mark
+	openSaleTable   = 'W' // payment id, index → its receipt, from a sale's commit until a call is about to report it
 	unreportedTable = 'R' // a coin → true, if a call with no key has saved its sale, and has given up waiting for the mark
 	ownerTable      = 'o' // → owner
 	balanceTable    = 'b' // → totals

@@ -1,6 +1,11 @@
 package wallet
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"kestrel.example/kestrel/api/walletapi"
+)
 
 // SetNonces replaces the source of payments' nonces, until a test ends.
 func SetNonces(t *testing.T, next func() uint64) {
@@ -62,4 +67,10 @@ func (w *Wallet) MakeStaleUnheard() error {
 		w.store.heard.Store(new(heard))
 		return nil
 	})
+}
+
+// ShowRequest is the service's GetRequest.
+func (w *Wallet) ShowRequest(ctx context.Context, c Cluster, reference string) (doubtful bool, _ error) {
+	out, err := handler{cluster: c}.getRequest(ctx, w, &walletapi.GetRequestRequest{Reference: reference})
+	return out.GetRequest().GetDoubtful(), err
 }

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -251,8 +252,9 @@ func (s *Store) maySend(ctx context.Context, c Cluster, p money.Payment) error {
 }
 
 // look needs the turn. It saves its progress, since a long one may take several calls under a rate limit.
-func (s *Store) look(ctx context.Context, c Cluster) error {
-	m := s.marksAt(c)
+func (s *Store) look(ctx context.Context, c Cluster) error { return s.lookAt(ctx, s.marksAt(c)) }
+
+func (s *Store) lookAt(ctx context.Context, m marks) error {
 	for from := m.lookFrom(s.fence.row.Load()); ; {
 		seen, err := m.search(ctx, from)
 		if err != nil {
@@ -430,8 +432,24 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 	if err := s.db.Err(); err != nil { // the row in memory may then have a number that was never saved
 		return err
 	}
+	m := s.marksAt(c)
+	if err = s.lookAndMark(ctx, m, thorough); !errors.Is(err, errMistimed) {
+		return err
+	}
+	// The client has yet to follow a step of its host's clock, which may also have cut the look short.
+	wrongBy, err := m.clockError(ctx)
+	if err != nil || wrongBy == 0 {
+		return cmp.Or(err, errMistimed)
+	}
+	m.info.ClockOffset, f.lookEnded = m.info.ClockOffset+wrongBy, time.Time{}
+	return s.lookAndMark(ctx, m, thorough)
+}
+
+// lookAndMark needs the turn.
+func (s *Store) lookAndMark(ctx context.Context, m marks, thorough bool) (err error) {
+	f := s.fence
 	if s.owesMark() && time.Since(f.lookEnded) > lookLasts { // or the new number could hide another copy's marks
-		if err := s.look(ctx, c); err != nil {
+		if err := s.lookAt(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -439,7 +457,7 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 		return nil
 	}
 	changes := f.changes.Load()
-	if err = s.leaveNextMark(ctx, s.marksAt(c), changes, thorough); err == nil {
+	if err = s.leaveNextMark(ctx, m, changes, thorough); err == nil {
 		f.marked.Store(changes)
 	} else {
 		s.changeFence(func(row *fenceRow) { row.Owed = true }) // as it was before the number was saved

@@ -195,7 +195,7 @@ func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeReq
 func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
 	r, err := w.Request(in.Reference)
 	if r.Paid() && !r.Doubtful && !h.forCommands { // which is how a posted receipt's sale is reported
-		r.Doubtful, err = w.markEarlierSales(ctx, h.cluster)
+		r, err = w.closeRequest(ctx, h.cluster, r)
 	}
 	return &walletapi.GetRequestResponse{Request: requestMessage(r)}, err
 }

@@ -153,6 +153,8 @@ func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...markName
 		}
 		if err != nil {
 			return err
+		} else if result.Reason == api.Reason_REASON_EXPIRED {
+			return errMistimed
 		} else if !isMarked(result.Reason) {
 			return fmt.Errorf("the cluster has not kept the wallet's mark, and calls it %s", result)
 		}
@@ -231,12 +233,53 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 	return seen, err
 }
 
+// trailSeconds is how far the cluster's agreed time may follow the clocks.
+const trailSeconds = 10
+
+var errMistimed = errors.New("the wallet's mark must wait, since this host's clock is far from the cluster's")
+
+// hasPassed asks whether the cluster's time is past some time, by way of a payment that was never sent.
+func (m marks) hasPassed(ctx context.Context, unix int64) (bool, error) {
+	reasons, err := m.ask(ctx, markName{"never sent", unix})
+	return err == nil && reasons[0] != api.Reason_REASON_UNDECIDED, err
+}
+
 // checkNotEarly fails if the cluster's time is far from admitting an expiry. A store that saved such a mark's number could leave no other until then.
 func (m marks) checkNotEarly(ctx context.Context, expiry int64) error {
-	const trailSeconds = 10 // by which the agreed time may follow the clocks
-	reasons, err := m.ask(ctx, markName{"never sent", expiry - 2*m.step() - trailSeconds})
-	if err == nil && reasons[0] == api.Reason_REASON_UNDECIDED {
-		return errors.New("the wallet's mark must wait, since this host's clock has run ahead of the cluster's")
+	passed, err := m.hasPassed(ctx, expiry-2*m.step()-trailSeconds)
+	if err == nil && !passed {
+		return errMistimed
 	}
 	return err
+}
+
+// clockError returns how far the cluster's time is ahead of the client's idea of it, to a quarter of a step. It is 0 if that idea is near enough.
+func (m marks) clockError(ctx context.Context) (time.Duration, error) {
+	const most = 1 << 31 // seconds
+	var err error
+	exceeds := func(seconds int64) (passed bool) {
+		if err == nil {
+			passed, err = m.hasPassed(ctx, max(clusterTime(m.info).Unix()+seconds, 1))
+		}
+		return passed
+	}
+	near := m.step()/2 + trailSeconds
+	low, high := -near, near
+	for high < most && exceeds(high) {
+		low, high = high, 2*high
+	}
+	for low < 0 && low > -most && !exceeds(low) {
+		low, high = 2*low, low
+	}
+	if low == -near && high == near {
+		return 0, err
+	}
+	for high-low > max(m.step()/4, 1) {
+		if middle := (low + high) / 2; exceeds(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return time.Duration(high) * time.Second, err
 }

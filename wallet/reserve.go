@@ -118,16 +118,17 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		row = takenToken{t.String(), key.Name, a.history(info).mayLackDated(t.receipt.Ref.Expiry)}
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
+		w.openSale(a, t.receipt)
 		if w.oweMark(a); unreported {
 			a.tx.Set(a.unreportedKey(coin), nil)
 		}
 		return nil
 	})
 	if err == nil {
-		err = w.finishSale(ctx, c, coin, key, repeated, func(a account) {
-			row.Doubtful = true
-			save(a.tx, a.key(tokenTable, coinName(coin)), row)
-		})
+		err = w.finishSale(ctx, c, t.receipt, key)
+	}
+	if err == nil {
+		err = w.view(func(a account) error { load(a.tx, a.key(tokenTable, coinName(coin)), &row); return nil })
 	}
 	if err == nil && row.Doubtful {
 		err = mark(errors.New("the money is reserved, but the wallet has lost some of its history, and may have taken this token before: look in your own records"), ErrDoubtful)

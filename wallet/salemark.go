@@ -11,6 +11,9 @@ import (
 // A sale changes nothing at the cluster but for its mark, so it is reported only once that has arrived. The sale must be
 // saved first, or a copy from between the two would know the mark and lack the sale. So a call that gives up has kept the coin or the
 // token, and a repeat must be able to report it. A key sees to that. A call that has none leaves a row in unreportedTable, which one repeat takes.
+//
+// Until its mark arrives, an older copy can make the same sale. So a sale is open, in openSaleTable, from its own commit until one that follows
+// its mark, and nothing reports it before that. A sale that is still open when the wallet proves to have lost history is doubtful.
 
 var errUnmarked = passing(errors.New("hand nothing over yet, since the cluster does not have the wallet's mark of this sale: try again"))
 
@@ -49,33 +52,63 @@ func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
 	return nil
 }
 
-// markEarlierSales is for a call that reports a sale which another has saved. A store that has just been opened may have died before that one's mark.
-// doubtful says that another copy has gone further, while some change here had no mark.
-func (w *Wallet) markEarlierSales(ctx context.Context, c Cluster) (doubtful bool, _ error) {
-	f := w.store.fence
-	unmarked, err := read(w, func(a account) bool { return a.tx.Get(a.key(unmarkedTable)) != nil })
-	if unmarked = unmarked || f.shown.Load() < f.changes.Load(); err != nil || !unmarked && f.shown.Load() > 0 {
-		return false, err
+func (a account) openSaleKey(coin money.Coin) []byte { return a.key(openSaleTable, coinName(coin)) }
+
+// openSale is for the change that makes a sale.
+func (w *Wallet) openSale(a account, r Receipt) {
+	if w.store.fenced {
+		save(a.tx, a.openSaleKey(r.Coin), r.String())
 	}
-	if err = w.markSale(ctx, c); errors.Is(err, ErrStale) {
-		return unmarked, nil
-	}
-	return false, err
 }
 
-// finishSale follows the commit of a sale, and fails unless it may be reported. If another copy turns out to
-// have gone further, and so may have made the same sale, it calls doubt, unless an earlier call may have reported the sale.
-func (w *Wallet) finishSale(ctx context.Context, c Cluster, coin money.Coin, key callerKey, repeated bool, doubt func(account)) error {
-	switch err := w.markSale(ctx, c); {
-	case errors.Is(err, ErrStale) && repeated:
-		return nil
-	case errors.Is(err, ErrStale):
-		return w.update(func(a account) error { doubt(a); return nil })
-	case err != nil && key.Name == "":
-		return errors.Join(err, w.update(func(a account) error { save(a.tx, a.unreportedKey(coin), true); return nil }))
-	default:
+// closeSale must succeed before a sale is reported, and its caller must then read whether the sale is doubtful.
+func (w *Wallet) closeSale(ctx context.Context, c Cluster, r Receipt) error {
+	isOpen := func(a account) bool { return a.tx.Get(a.openSaleKey(r.Coin)) != nil }
+	if open, err := read(w, isOpen); !open {
 		return err
 	}
+	err := w.markSale(ctx, c)
+	stale := errors.Is(err, ErrStale)
+	if err != nil && !stale {
+		return err
+	}
+	return w.update(func(a account) error {
+		if !isOpen(a) { // another call has closed it, and may have reported it
+			return nil
+		}
+		if a.tx.Set(a.openSaleKey(r.Coin), nil); stale || a.history(c.Info()).mayLackDated(r.Ref.Expiry) {
+			a.doubtSale(r)
+		}
+		return nil
+	})
+}
+
+// finishSale is [Wallet.closeSale] for a call that has been shown the receipt or the token.
+func (w *Wallet) finishSale(ctx context.Context, c Cluster, r Receipt, key callerKey) error {
+	err := w.closeSale(ctx, c, r)
+	if err != nil && key.Name == "" {
+		return errors.Join(err, w.update(func(a account) error { save(a.tx, a.unreportedKey(r.Coin), true); return nil }))
+	}
+	return err
+}
+
+// closeRequest is [Wallet.closeSale] for a request that is paid. It returns the request as it then stands.
+func (w *Wallet) closeRequest(ctx context.Context, c Cluster, paid Request) (Request, error) {
+	open, err := read(w, func(a account) (found Receipt) {
+		for _, text := range decodeAll[string](a.tx.Ascend(a.key(openSaleTable, paid.PaidBy[:]), nil)) {
+			if r := must(ParseReceipt(text)); r.Coin.Owner == paid.To {
+				found = r
+			}
+		}
+		return found
+	})
+	if err == nil && open != (Receipt{}) {
+		err = w.closeSale(ctx, c, open)
+	}
+	if err != nil {
+		return Request{}, err
+	}
+	return w.Request(paid.Reference)
 }
 
 func (a account) unreportedKey(coin money.Coin) []byte {
@@ -85,24 +118,23 @@ func (a account) unreportedKey(coin money.Coin) []byte {
 func (a account) isUnreported(coin money.Coin) bool { return a.tx.Get(a.unreportedKey(coin)) != nil }
 
 // retakeCoin is [account.takeCoin] for a sale that is unreported.
-func (a account) retakeCoin(c Cluster, r Receipt, key callerKey) (t Taken) {
+func (a account) retakeCoin(r Receipt, key callerKey) {
 	a.tx.Set(a.unreportedKey(r.Coin), nil)
 	a.useKey(key, money.Ref{}, nil)
 	a.changeEntry(r, func(e *entry) { e.Key = key.Name })
-	if t.Request, _ = a.request(r.Coin.Owner); a.history(c.Info()).mayLackDated(r.Ref.Expiry) {
-		a.doubtSale(r, &t)
-	}
-	return t
 }
 
-// doubtSale records that another copy may have reported a sale.
-func (a account) doubtSale(r Receipt, t *Taken) {
+// doubtSale records that another copy may have reported the sale of a receipt or a token.
+func (a account) doubtSale(r Receipt) {
 	a.changeEntry(r, func(e *entry) { e.Doubtful = true })
-	t.Doubtful, t.stale = true, a.mayPay()
 	if request, _ := a.request(r.Coin.Owner); request.Paid() {
 		request.Doubtful = true
 		a.setRequest(request)
-		t.Request = request
+	}
+	var token takenToken
+	if row := a.key(tokenTable, coinName(r.Coin)); load(a.tx, row, &token) {
+		token.Doubtful = true
+		save(a.tx, row, token)
 	}
 }
 
