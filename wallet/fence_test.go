@@ -463,7 +463,7 @@ func TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale(t *testing.T) {
 				time.Sleep(max(behind, 0))
 				check(w.Check(ctx, l))
 				if check(w.Check(ctx, steppedClock{l, behind})); sells {
-					must(w.Receive(ctx, steppedClock{l, behind}, sales[1]))
+					wantErrorIs(t, errorOf(w.Receive(ctx, steppedClock{l, behind}, sales[1])), nil)
 				}
 				old := w.snapshot(t)
 				wantErrorIs(t, errorOf(w.Receive(ctx, l, sales[2])), nil)
