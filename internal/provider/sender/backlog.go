@@ -28,6 +28,7 @@ type backlog struct {
 	reason        api.Reason
 	waiting       byAge
 	began, latest time.Duration // the first and last refusals of this episode
+	refusedAt     time.Duration // the last by a validator, since a payment that is moved also counts as refused
 	earned        float64       // retries, not yet used
 	released      int           // retries so far
 	added         int           // since the last tick
@@ -110,11 +111,18 @@ func (b *backlog) release(now time.Duration, n int, send drain) {
 	})
 	newest := policy.newestFirst(b.released+n) - policy.newestFirst(b.released)
 	b.released += n
-	if b.owed > 0 { // those that wait behind it are newer still
+	if b.owed > 0 || b.onlyWaits(now) { // in the first case, those that wait behind it are newer still
 		newest = 0
 	}
 	left := b.waiting.oldest(n-newest+b.waiting.newest(newest, send), send)
 	b.owed = max(b.owed-left, 0)
+}
+
+// onlyWaits reports whether all its payments are late already, and none is being refused. Each
+// then gets its turn, so to send the newest first would only make the longest wait longer.
+func (b *backlog) onlyWaits(now time.Duration) bool {
+	cohorts := b.waiting.cohorts
+	return now-b.refusedAt > episodeGap && len(cohorts) > 0 && now-cohorts[len(cohorts)-1].born > briefTrouble
 }
 
 const (

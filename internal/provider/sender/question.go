@@ -56,8 +56,10 @@ type questions struct {
 
 // askBeside is called when a payment's copy leaves. While many copies are refused, questions wait
 // for the first answer, since the cluster has no room to spare for those about payments that never reach it.
+// So do those of a backlog on a full link, where a question often arrives too long before its payment.
 func (d *Sender) askBeside(p *Payment) {
-	if q := p.question; q != nil && len(p.heard) == 0 && d.questions.refused <= d.budget.offered/4 {
+	crowded := p.backlog != nil && d.now < d.window.fullUntil
+	if q := p.question; q != nil && len(p.heard) == 0 && !crowded && d.questions.refused <= d.budget.offered/4 {
 		if q.tries = questionTries; !q.isBeyond(p.stream.site) {
 			d.askAgain(p)
 		}

@@ -196,6 +196,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	}
 	d.questions.refused++
 	b, refusals := d.budget.backlogFor(d.now, result.Reason), p.refusals
+	b.refusedAt = d.now
 	if b.noteRefusal(d.now); result.Reason == api.Reason_REASON_OVERLOADED && b.size() > 0 {
 		refusals = 0 // it was refused by chance, and while it backed off a younger one would be sent in its place
 	}

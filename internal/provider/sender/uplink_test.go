@@ -277,15 +277,32 @@ func TestTheLargestPaymentCrossesASmallLink(t *testing.T) {
 	}
 }
 
-// Bug 2060. Every message has headers, which take payments' room on the link.
-func TestABacklogCrossesAFullLinkInFewMessages(t *testing.T) {
-	const perSecond = 2000
+// afterAnOutage returns a provider that has been refused for 25 s, and whose link carries twice its load.
+func afterAnOutage(perSecond int) *model {
 	m := thinModel(perSecond * len(purchase) * 2)
 	m.run(5*time.Second, perSecond, purchase)
 	working := m.judge
 	m.judge = func(string, []byte) api.Reason { return unavailable }
 	m.run(25*time.Second, perSecond, purchase)
 	m.judge = working
+	return m
+}
+
+// Bug 2060. The link works the backlog off about as fast as it grew, so nobody need wait much longer than the outage.
+func TestABacklogThatIsNoLongerRefusedGoesOldestFirst(t *testing.T) {
+	const perSecond = 2000
+	m := afterAnOutage(perSecond)
+	m.run(60*time.Second, perSecond, purchase)
+	m.run(time.Second, 0)
+	if wait, _ := m.worst(t, purchase); wait > 28*time.Second {
+		t.Errorf("a payment waited %v", wait)
+	}
+}
+
+// Bug 2060. Every message has headers, which take payments' room on the link.
+func TestABacklogCrossesAFullLinkInFewMessages(t *testing.T) {
+	const perSecond = 2000
+	m := afterAnOutage(perSecond)
 	m.run(5*time.Second, perSecond, purchase)
 	var intervals time.Duration
 	const ticks = 400
