@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -81,13 +82,20 @@ func TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM(t *testing.T) {
 		node := exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, limit),
 			must(os.Executable()), "node", "--cluster", r.Config.Path(), "--name", n.String())
 		node.Env = append(os.Environ(), "KESTREL_LOCAL_NODE=1")
+		log := must(os.Create(filepath.Join(t.TempDir(), "log"))) // a pipe would cost the node another descriptor
+		defer log.Close()
+		node.Stderr = log
 		must(node.StdinPipe())
 		ok(node.Start())
 		all.Go(func() {
 			defer time.AfterFunc(3*time.Second, func() { node.Process.Signal(syscall.SIGTERM) }).Stop()
-			kill := time.AfterFunc(28*time.Second, func() { node.Process.Kill() })
-			if node.Wait(); !kill.Stop() {
-				t.Errorf("with a limit of %d descriptors, %s ignored SIGTERM for 25 s", limit, n)
+			quit := time.AfterFunc(28*time.Second, func() { node.Process.Signal(syscall.SIGQUIT) }) // which prints its goroutines
+			defer time.AfterFunc(33*time.Second, func() { node.Process.Kill() }).Stop()
+			node.Wait()
+			if printed := string(must(os.ReadFile(log.Name()))); !quit.Stop() {
+				t.Errorf("with a limit of %d descriptors, %s ignored SIGTERM for 25 s:\n%s", limit, n, printed)
+			} else if strings.Contains(printed, "after it was told to stop") {
+				t.Errorf("with a limit of %d descriptors, %s stopped only by giving up its work:\n%s", limit, n, printed)
 			}
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -199,6 +200,34 @@ func TestAShortageOfDescriptorsIsWaitedOutAndReported(t *testing.T) {
 	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
 	if err := <-written; err != nil || !reported || dir.AwaitsDescriptor() {
 		t.Errorf("the write ended with %v; the wait was reported: %v, and still is: %v", err, reported, dir.AwaitsDescriptor())
+	}
+}
+
+func TestOpeningADirectoryWaitsForNoDescriptor(t *testing.T) {
+	path := t.TempDir()
+	check(t, must(storage.OpenDir(path)).Close()) // the runtime takes its own descriptors at the first opening
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	defer func() { check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) }()
+	for limit := range usual.Cur {
+		check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: usual.Max}))
+		opened := make(chan error, 1)
+		go func() {
+			dir, err := storage.OpenDir(path)
+			if err == nil {
+				err = dir.Close()
+			}
+			opened <- err
+		}()
+		select {
+		case err := <-opened:
+			if !errors.Is(err, syscall.EMFILE) {
+				check(t, err)
+				return
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatalf("with a limit of %d descriptors the opening waits, and nobody could end that", limit)
+		}
 	}
 }
 
