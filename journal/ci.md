@@ -282,5 +282,24 @@ The simulator had been running at level 1 only. It now also runs 160 seeds at th
 **The full run at df7faa8b** took 2,105 s on an idle machine, and one of 832 jobs failed. In the independent plan `spare,unseen`, no status began and ended within the six seconds for which replicas were dead,
 so rule 15 was not exercised. Two earlier runs had had three and two. That step now asks for one itself. We did not check whether the status has also become slower.
 
-**The full run with the fixes up to 1767** had 22 cores, beside other work. With one planted bug the wallet's test gave no verdict. And the race detector itself aborted once in `internal/ops/admin`, with `CHECK failed: tsan_rtl.cpp:282`. It reported no race, a second run passed, and the cause is not known.
+**The full run with the fixes up to 1767** had 22 cores, beside other work. With one planted bug the wallet's test gave no verdict. And the race detector itself aborted once in `internal/ops/admin`, with `CHECK failed: tsan_rtl.cpp:282`. It reported no race, and a second run passed. The cause is [below](#the-race-detector-aborts).
 The first panicked, and now reports the same error as a failure. The step `stalls` failed too, while other work took 23% of its cores. Nobody has traced that.
+
+## The race detector aborts
+
+2027-01-09. **Cause.** It is a fault of Go 1.26's runtime, probably [issue 78156](https://github.com/golang/go/issues/78156). All timers of a `synctest` bubble share one state of the race detector, which only one thread may use.
+The bubble's own goroutine runs most timers. But one that is already due is run by whichever goroutine sets it or looks at it, so two threads can use that state at once. No release is affected.
+
+**Finding the triggers.** A scratch build of the runtime printed a stack whenever a goroutine ran such a timer. The tests of `internal/ops/admin` did so 266 times:
+
+| where | times | change |
+|---|---|---|
+| `sleep.For` with no time to wait | 155 | It sets no timer. |
+| A port's ticker for handshakes, overdue while the port was idle | 106 | An idle port gives the turn at once, and the ticker starts afresh with each queue. The first in a queue may wait up to one interval longer: 5 ms at an admin port. |
+| A run of test payments that may begin at once | 5 | A goroutine sleeps for its turn. |
+
+Now they do so no more. The same change was made to one wait in `dial`. No test was changed for this.
+Under the race detector `TestAWaitForNoTimeEndsAtOnce` crashed in 10 of 10 runs before the change, and `TestIdlePortsBeginHandshakesAtOnce` in 4 of 10. Both showed CI's very message. Each now passed 10 of 10.
+
+**Options not taken.** Go 1.26.12 has the same `runtime/time.go`. In 1.27.5 each processor uses its own state, which is the real cure, but a new release of Go needs a full round of tests.
+One thread for each bubble would hide the fault, and weaken the tests. Until Go is raised, code that is tested in a bubble should neither set nor look at a timer that is already due.

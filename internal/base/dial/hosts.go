@@ -94,10 +94,12 @@ func (j *job) ended() bool {
 }
 
 func (j *job) awaitBriefly(ctx context.Context) {
-	select {
-	case <-j.done:
-	case <-time.After(briefly - time.Since(j.began)):
-	case <-ctx.Done():
+	if left := briefly - time.Since(j.began); left > 0 {
+		select {
+		case <-j.done:
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package listen
 import (
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -53,6 +54,29 @@ func withPort(t *testing.T, limits Limits, test func(*testing.T, *port)) {
 		p := new(port)
 		p.bounded = Bound(p, limits)
 		test(t, p)
+	})
+}
+
+// Under the race detector of Go 1.26 this aborts if a handshake looks at a ticker that is overdue.
+func TestIdlePortsBeginHandshakesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ports sync.WaitGroup
+		for range 16 {
+			ports.Go(func() {
+				p := new(port)
+				p.bounded = Bound(p, Limits{Strangers: 4, Admitted: 4, HandshakesPerSecond: 10})
+				c := p.dial(t, "10.0.0.1")
+				c.Admit("patient", nil)
+				for range 5000 {
+					time.Sleep(time.Second)
+					if began := time.Now(); !c.awaitTurn() || time.Since(began) > 0 {
+						t.Error("a handshake at an idle port had to wait")
+						return
+					}
+				}
+			})
+		}
+		ports.Wait()
 	})
 }
 

@@ -8,9 +8,11 @@ import (
 
 // For waits for d or the end of ctx, and reports whether ctx is still alive.
 func For(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+	if d > 0 { // a timer that is already due can crash the race detector; see journal/ci.md
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }

@@ -191,13 +191,14 @@ func (t *testRuns) join(shards int, expiry int64, trip time.Duration) *testRun {
 	defer t.mu.Unlock()
 	if t.next == nil {
 		t.next = &testRun{expiry: expiry, done: make(chan struct{})}
-		time.AfterFunc(t.turns.Reserve().Delay(), t.start)
+		go t.start(t.turns.Reserve().Delay())
 	}
 	t.next.shards, t.next.trip = max(t.next.shards, shards, 1), max(t.next.trip, trip)
 	return t.next
 }
 
-func (t *testRuns) start() {
+func (t *testRuns) start(after time.Duration) {
+	time.Sleep(after)
 	t.mu.Lock()
 	run := t.next
 	t.next = nil
