@@ -298,7 +298,7 @@ The bubble's own goroutine runs most timers. But one that is already due is run 
 | A port's ticker for handshakes, overdue while the port was idle | 106 | An idle port gives the turn at once, and the ticker starts afresh with each queue. The first in a queue may wait up to one interval longer: 5 ms at an admin port. |
 | A run of test payments that may begin at once | 5 | A goroutine sleeps for its turn. |
 
-Now they do so no more. The same change was made to one wait in `dial`. No test was changed for this.
+Now they do so no more. The same change was made to one wait in `dial`. The bubbles of 16 other packages then showed no such timer either. Those of `wallet`, `cli`, `independent` and `lab/ci` were not surveyed to the end, nor any tagged test outside `admin`. No test was changed for this.
 Under the race detector `TestAWaitForNoTimeEndsAtOnce` crashed in 10 of 10 runs before the change, and `TestIdlePortsBeginHandshakesAtOnce` in 4 of 10. Both showed CI's very message. Each now passed 10 of 10.
 
 **Options not taken.** Go 1.26.12 has the same `runtime/time.go`. In 1.27.5 each processor uses its own state, which is the real cure, but a new release of Go needs a full round of tests.
