@@ -772,10 +772,10 @@ The readers judged these from the changes, and ran few of them.
 
 | test | change | second reader's verdict |
 |---|---|---|
-| `TestKilledServiceEndsWithExactBooks` | A second list to the same two payees now has references, after the test met 1004's refusal. | Not accepted under step 5. Its checks are as strict, but the test was not wrong: 1bac1a95 documents that a new key pays every line again, and refused overlaps only for lists with no key. The refusal (a02e1368) breaks such a program. Its two lists share half their lines, so even the changelog's "over half" does not cover it. |
+| `TestKilledServiceEndsWithExactBooks` | A second list to the same two payees now has references, after the test met 1004's refusal. | Not accepted under step 5. Its checks are as strict, but the test was not wrong: 1bac1a95 documents that a new key pays every line again, and refused overlaps only for lists with no key. The refusal (a02e1368) breaks such a program. Its two lists share half their lines, so even the changelog's "over half" does not cover it. **Undone:** the test has its old workload again, and the wallet is mended ([1821](bugs/1821-second-list-is-refused.md)). |
 | `TestAStoreThatIsLostWhileItsMarksFailDoesNotSellTwice` | It required an unmarked sale to succeed. Now exactly one of the store and its copy must report it. | Accepted: as strict about selling twice, and now an ordinary test. |
 | `TestAMarkThatWasLostHidesNoLaterOne`, `TestACrashBeforeASalesMarkLeavesItOwed`, `TestABusyStoreLeavesNoMarkOwing`, `TestAMarkThatIsOwedIsSentAfterACrash` | The set-up requires "try again" of an unmarked sale. The crash test looks first. | Accepted: same faults and verdicts. |
-| `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | A sale under a stepped clock may say "try again". | Accepted only as a cost of the fix. It is looser: the repeat uses the right clock, so nothing requires a sale while the clock is wrong. |
+| `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | A sale under a stepped clock may say "try again". | Accepted only as a cost of the fix. It is looser: the repeat uses the right clock, so nothing requires a sale while the clock is wrong. **Undone:** the first call must sell again ([2001](bugs/2001-no-sale-under-a-stepped-clock.md)). |
 | The service tests' stub `obliging` | It rejects marks. | Accepted: so does a real cluster. |
 | `TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice` | It left oldcopy_findings_test.go. | No verdict: successor not read. |
 | `TestRareForgeriesLeaveOtherSignaturesTheirEquations` | replaced by a gateway test | The successor is narrower (one provider). Restored as an expected failure. |

@@ -283,7 +283,9 @@ The simulator had been running at level 1 only. It now also runs 160 seeds at th
 so rule 15 was not exercised. Two earlier runs had had three and two. That step now asks for one itself. We did not check whether the status has also become slower.
 
 **The full run with the fixes up to 1767** had 22 cores, beside other work. With one planted bug the wallet's test gave no verdict. And the race detector itself aborted once in `internal/ops/admin`, with `CHECK failed: tsan_rtl.cpp:282`. It reported no race, and a second run passed. The cause is [below](#the-race-detector-aborts).
-The first panicked, and now reports the same error as a failure. The step `stalls` failed too, while other work took 23% of its cores. Nobody has traced that.
+The first panicked, and now reports the same error as a failure. The step `stalls` failed too, by [bug 2060](bugs/2060-thin-uplink-recovers-late.md).
+
+**The full run at 18159168** took 2,384 s, and two jobs failed: `stalls` again, and a start that ignored SIGTERM ([2040](bugs/2040-opening-a-directory-ignores-sigterm.md)).
 
 ## The race detector aborts
 

@@ -14,6 +14,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - Each probe of the archive drops a whole volume from the page cache.
 - `intake.refusal` may say that a shard is full though the payment does not touch it.
 - With the client's defaults, one burst on saturated cores took 24 s and two took 5.5 s, against 4.6 s without them. Nobody traced it.
+- Go 1.26's race detector [can crash](ci.md#the-race-detector-aborts) in a test. Go 1.27 mends that, and needs a full round of tests.
 
 ## Operators' tools
 

@@ -78,7 +78,7 @@ func addGroupsCommand(role protocol.Role, short string) *cobra.Command {
 	usual := 1
 	if role == protocol.Checker {
 		usual = cluster.DefaultCheckers
-		cmd.Long += "\nThe first checkers go to the coordinators' hosts. No host may run both a checker and a validator."
+		cmd.Long += "\nThe first checkers go to the coordinators' hosts. No host may run both a checker and a validator, unless it is its site's only one."
 	}
 	count, where := cmd.Flags().Int("count", usual, "how many to add"), addPlacement(cmd)
 	return asJob(cmd, func(c *cluster.Cluster, m *clustermap.Map, _ []string) (clustermap.Command, error) {

@@ -40,7 +40,7 @@ Run it once, on a machine that you trust. Each site's nodes are shared out among
 its hosts. Give the issuer's public keys, so that no two private keys are ever
 in one place; only a trial should have them generated here.
 
-No host may run both a validator and a checker, except in a trial. Checkers go to hosts that
+No host may run both a validator and a checker, unless it is its site's only one. Checkers go to hosts that
 are named for them, or else with the coordinators. If need be, a site's last host runs no validator.
 
 With --rate, --coins, --host-cores and --host-memory-gib, it chooses the numbers of

@@ -541,10 +541,17 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1765](1765-null-refunds-a-whole-sale.md) | An amount of null refunds a whole sale | mended |
 | [1766](1766-prepared-order-has-no-mark.md) | An old copy prepares a second order under one key | mended |
 | [1767](1767-cancelled-redeem-returns.md) | A cancelled redeem settles after a restore | mended |
-| [1820](1820-repeat-reports-an-unreported-sale.md) | A keyed repeat reports a sale that another copy has made | open |
-| [1821](1821-second-list-is-refused.md) | A program's second list to the same payees is refused | open |
+| [1800](1800-unnumbered-list-counts-as-oldest.md) | Last month's list ends one that an earlier release began | mended |
+| [1801](1801-unanswered-sale-reads-as-refused.md) | A sale that the service did not answer reads as refused | mended |
+| [1802](1802-superseded-redeem-listed-open.md) | A redeem from before a succession is listed as open | mended in part |
+| [1803](1803-old-order-under-rate-limit.md) | An order that has waited never settles under a rate limit | mended |
+| [1820](1820-repeat-reports-an-unreported-sale.md) | A keyed repeat reports a sale that another copy has made | mended |
+| [1821](1821-second-list-is-refused.md) | A program's second list to the same payees is refused | mended in part |
 | [1840](1840-slow-denial-lets-answers-pass.md) | A ledger that went back, and is slow to say so, has its answers passed on | mended, by undoing 1601 |
 | [1880](1880-pause-counted-twice.md) | A pause beside two fast clocks puts the agreed time ahead | mended |
 | [1900](1900-backup-believes-unproven-replicas.md) | A backup that lacks payments calls itself current | mended |
 | [1901](1901-false-words-of-the-status.md) | Two false messages of the status | open |
-| [1902](1902-four-faults-of-wallets.md) | Four faults of lists, sales and orders | open |
+| [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | open |
+| [2001](2001-no-sale-under-a-stepped-clock.md) | A store makes no sale until its client has followed a step of the clock | mended |
+| [2040](2040-opening-a-directory-ignores-sigterm.md) | A replica that is short of descriptors as it opens its directory ignores SIGTERM | mended |
+| [2060](2060-thin-uplink-recovers-late.md) | Behind a thin uplink, the backlog of an outage outlasts its payments | mended |
