@@ -59,7 +59,7 @@ func (r *stamping) show(t *protocol.Topology, nodes ...protocol.Node) {
 // stamped returns a payment of one of the coins, whose home is the first coordinator.
 func (r *stamping) stamped(coin int, by protocol.Node) protocol.Swap {
 	swap := r.swap(r.coins[coin:coin+1], coins{r.coin(100)})
-	swap.Tag[0] = 0
+	swap.Tag[0], swap.Tail = 0, protocol.Tail{1} // a checker always derives a tail
 	swap.Stamp = protocol.NewStamp(by, r.keys[by.Site].NewSealer().Seal(&swap))
 	return swap
 }
@@ -96,6 +96,8 @@ func TestTrapD1ASwapThatDoesNotFitItsStampChangesNothingAndSparesItsFrame(t *tes
 		func(s *protocol.Swap) { s.Inputs, s.Outputs = slices.Concat(s.Inputs, s.Outputs), nil },
 		func(s *protocol.Swap) { s.Expiry -= 1000 },
 		func(s *protocol.Swap) { s.Tag[15]++ },
+		func(s *protocol.Swap) { s.Tail[15]++ },
+		func(s *protocol.Swap) { s.Tail = protocol.Tail{} },
 		func(s *protocol.Swap) { s.Order = []byte{1} },
 		func(s *protocol.Swap) { s.Stamp[len(s.Stamp)-1]++ },
 		func(s *protocol.Swap) { s.Stamp = protocol.NewStamp(checkerA.At(1), s.Stamp.Seal()) },

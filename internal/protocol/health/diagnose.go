@@ -23,7 +23,7 @@ const (
 type Status struct {
 	Level   Level  `json:"level"`
 	Summary string `json:"summary"`
-	// Settling is true when every group has a leader and a majority, some validator is ready, and nothing shows that payments are stopped.
+	// Settling is true when every group has a leader and a majority, validators serve at two sites, and nothing shows that payments are stopped.
 	Settling bool `json:"settling"`
 	// SitesToSpare is how many more sites can be lost, whichever they are, with payments still settling.
 	SitesToSpare int       `json:"sites_to_spare"`

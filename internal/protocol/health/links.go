@@ -8,6 +8,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol/release"
 )
 
+// believedSites is how many must give an answer before a client acts on it, since one validator may be stolen.
+const believedSites = 2
+
 // linked reports whether neither of two members that answered says that their link is down, or had no answer to its ping.
 func (g *Group) linked(a, b protocol.Site) bool {
 	reaches := func(from, to protocol.Site) bool {
@@ -62,7 +65,7 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 	if (s.listingSites() &^ lost).Len() < protocol.Majority {
 		return false
 	}
-	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() || r.Validator.isShut() || !r.hasMap() })
+	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), (*Report).failsProviders)
 	checkers, shards := s.judges(protocol.Checker, lost), s.groupsOf(protocol.Shard)
 	for _, shard := range shards { // a payee asks whether its coin exists
 		leaders := shard.candidates(lost)
@@ -85,7 +88,7 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 			working |= protocol.SetOf(v.Node.Site)
 		}
 	}
-	return working.Len() > 1
+	return working.Len() >= believedSites
 }
 
 // listingSites returns those at which a validator can be called. A client that starts must get the list of validators from three.
@@ -101,14 +104,38 @@ func (s *Status) listingSites() (sites protocol.SiteSet) {
 }
 
 // findTooFewValidators leaves out sites that may be hidden from us alone, as they are if test payments settle without three sites that answer us.
+// It comes after every other reason for which payments stop, since most of those make validators fail too.
 func (s *Status) findTooFewValidators(reports []Report) {
-	if listing := s.listingSites(); listing.Len() < protocol.Majority && SitesOf(reports).Len() >= protocol.Majority {
+	if SitesOf(reports).Len() < protocol.Majority {
+		return
+	}
+	if s.Settling && s.answeringSites().Len() < believedSites {
+		s.stop([]string{"two sites"}, "Validators serve at fewer than %s, and a client believes no one site.",
+			"Start or mend the validators of three sites. If they run, open their ports to this machine.")
+	}
+	if listing := s.listingSites(); listing.Len() < protocol.Majority {
 		var names []string
 		for _, site := range sitesWhere(listing.Has) {
 			names = append(names, "site "+site.String())
 		}
-		s.note(Degraded, names, "Validators answer only at %s, so no client can start.", "Clients that are running go on. Start a validator at a third site.")
+		s.note(Degraded, names, "Validators answer only at %s, so no client can start.", "A client needs three sites to start, and two once it runs. Start validators at more sites.")
 	}
+}
+
+// answeringSites returns those at which a validator can give a provider a final answer.
+func (s *Status) answeringSites() (sites protocol.SiteSet) {
+	for _, g := range s.groupsOf(protocol.Validator) {
+		for _, site := range sitesWhere(g.sound) {
+			if !g.members[site].failsProviders() {
+				sites |= protocol.SetOf(site)
+			}
+		}
+	}
+	return sites
+}
+
+func (r *Report) failsProviders() bool {
+	return r.Validator.refuses() || r.Validator.isShut() || !r.hasMap()
 }
 
 func (s *Status) groupsOf(role protocol.Role) []Group {

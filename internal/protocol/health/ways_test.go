@@ -48,3 +48,35 @@ func TestTwoFastClocksOfThreeDoNotOutvoteTheThirdAndTheAskers(t *testing.T) {
 		t.Errorf("the time is %v out", got.Sub(now))
 	}
 }
+
+// Bug 1901. A client acts on no answer that only one site has given.
+func TestNothingSettlesWhileValidatorsServeAtOnlyOneSite(t *testing.T) {
+	for name, fail := range map[string]func(s scene, validator string){
+		"is dead":            func(s scene, v string) { s.lose(v) },
+		"is not ready":       func(s scene, v string) { s[v].Ready = false },
+		"fails its tests":    func(s scene, v string) { s[v].Validator.Blocked = []string{"x"} },
+		"says to try again":  func(s scene, v string) { s[v].Validator.RefusingMS = 3000 },
+		"admits no provider": func(s scene, v string) { s[v].Serial = s[v].Node.Serial(0) },
+	} {
+		for _, lost := range [][]string{{"validator-0-c", "validator-0-d", "validator-0-e"}, {"validator-0-c", "-d", "-e"}} {
+			s := healthyScene()
+			s["validator-0-a"].Validator.Passed = true
+			if s.lose(lost...); !s.diagnose().Settling {
+				t.Errorf("without %v, two sites' validators are not enough", lost)
+			}
+			fail(s, "validator-0-b")
+			if got := s.diagnose(); got.Settling || got.Level != Critical || strings.Contains(fmt.Sprint(got.Problems), "go on") {
+				t.Errorf("without %v, one of the last two %s: %s %v", lost, name, got.Summary, got.Problems)
+			}
+		}
+	}
+}
+
+func TestTheValidatorsOfSitesThatAreHiddenFromTheStatusAreNotMissed(t *testing.T) {
+	s := healthyScene()
+	s.lose("-b", "-c", "-d", "-e")
+	s["validator-0-a"].Validator.Passed = true
+	if got := s.diagnose(); !got.Settling || got.Level != Degraded {
+		t.Error(got.Summary, got.Problems)
+	}
+}

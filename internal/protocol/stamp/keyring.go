@@ -88,7 +88,7 @@ type Verdict uint8
 // The verdicts. No flipped bit makes one into another.
 const (
 	Good    Verdict = 1 << iota
-	Unknown         // there is none, or it names a key that is not here
+	Unknown         // there is none, it names a key that is not here, or it covers a tail that has not come
 	Wrong           // its key gives another seal, so the validator or the checker is stolen or faulty
 	Short           // it is good, but says nothing of the tail
 )
@@ -130,10 +130,12 @@ func (s *slot) judge(swaps []protocol.Swap, verdicts []Verdict) (allFit bool) {
 		return false
 	}
 	for i, right := range s.sealer.SealAll(level, swaps) {
-		verdicts[i] = Wrong
+		// A validator of an earlier release drops the tail. It runs until it learns that the cluster was finalised without it.
 		if seal := swaps[i].Stamp.Seal(); subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
 			verdicts[i] = fits
+		} else if fits == Short || swaps[i].Tail.Known() {
+			verdicts[i] = Wrong
 		}
 	}
-	return !slices.Contains(verdicts, Wrong)
+	return !slices.ContainsFunc(verdicts, func(v Verdict) bool { return v != fits })
 }

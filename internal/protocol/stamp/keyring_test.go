@@ -20,3 +20,16 @@ func TestAnAnnouncementHasTheKeyAskedForAndIsNotTakenForOne(t *testing.T) {
 		t.Error("the new key has not come")
 	}
 }
+
+// Bug 1901. A validator of release 1bac1a95 passes on a checker's stamp, but not the tail that it covers.
+func TestAStampIsNotCalledWrongForLackOfItsTail(t *testing.T) {
+	checker, sealer := protocol.Node{Role: protocol.Checker}, (&Key{1}).NewSealer()
+	k := Keyring{slots: []slot{{checker: checker, sealer: sealer}}, byName: map[protocol.Node]int{checker: 0}}
+	swap := protocol.Swap{Ref: protocol.Ref{Tail: protocol.Tail{1}}, Inputs: []protocol.Hash{{2}}}
+	swap.Stamp = protocol.NewStamp(checker, sealer.Seal(&swap))
+	for tail, want := range map[protocol.Tail]Verdict{{1}: Good, {2}: Wrong, {}: Unknown} {
+		if swap.Tail = tail; k.Check(&swap) != want {
+			t.Errorf("with the tail %x the verdict is %d, want %d", tail, k.Check(&swap), want)
+		}
+	}
+}

@@ -42,6 +42,9 @@ func TestAStampsVerdictDoesNotDependOnItsNeighbours(t *testing.T) {
 				s.Stamp, want[i] = protocol.Stamp{}, Unknown
 			case harm > 11:
 				s.Inputs[len(s.Inputs)-1][31], want[i] = 1, Wrong
+				if level == release.Guards && !s.Tail.Known() { // bug 1901
+					want[i] = Unknown
+				}
 			}
 		}
 		for i, got := range k.CheckAll(swaps) {
