@@ -115,6 +115,12 @@ func (m *Map) Arriving() map[protocol.Node]Endpoint {
 	return arriving
 }
 
+// Swaps reports whether the map wants a node's new host to take the old one's vote, which it may already have.
+func (m *Map) Swaps(node protocol.Node) bool {
+	job := m.JobOf(node)
+	return job != nil && job.Step == Swapping && job.To[node] != Endpoint{}
+}
+
 // AwaitsFounder reports whether a node is a new replica that no process has been allowed to found.
 func (m *Map) AwaitsFounder(node protocol.Node) bool {
 	job := m.JobOf(node)

@@ -26,10 +26,7 @@ func (p place) isNew(m *clustermap.Map) bool {
 }
 
 // swapping reports whether the map wants the node's new host to take the old one's vote.
-func (p place) swapping(m *clustermap.Map) bool {
-	job := m.JobOf(p.node)
-	return job != nil && job.Step == clustermap.Swapping && job.To[p.node] != clustermap.Endpoint{}
-}
+func (p place) swapping(m *clustermap.Map) bool { return m.Swaps(p.node) }
 
 // reserve makes sure that a validator which must wait for its place could start, and holds its ports until [node.awaitPlace] returns.
 // It comes before the admin port opens. The map takes an answer there as leave to retire the old validator, which cannot be undone.

@@ -51,10 +51,7 @@ func (l *localMap) tell(p env.Process) {
 
 func (l *localMap) inService() bool { return l.version.Nodes[l.name].Generation == l.generation }
 
-func (l *localMap) swapping() bool {
-	job := l.version.JobOf(l.name)
-	return job != nil && job.Step == clustermap.Swapping && job.To[l.name] != clustermap.Endpoint{}
-}
+func (l *localMap) swapping() bool { return l.version.Swaps(l.name) }
 
 // report is what the node says at its admin port.
 func (n *node) report() health.Report {

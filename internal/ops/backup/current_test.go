@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
@@ -114,6 +115,68 @@ func TestAnUnprovenReplicaDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
 		time.Sleep(5 * second)
 		r.wantCurrent()
 	})
+}
+
+// moving is a cluster in which the replica of shard 0 at site c gets a new host, which never answers.
+type moving struct{ *world }
+
+var mover = protocol.Node{Role: protocol.Shard, Site: 2}
+
+func (m moving) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	if h.Endpoint.Generation != 0 {
+		<-ctx.Done()
+	}
+	return m.rig.KeepLog(ctx, h, stored)
+}
+
+func (m moving) goOn(step clustermap.Step) {
+	m.set(func() {
+		m.truth = m.truth.Next()
+		to := m.truth.Nodes[mover]
+		to.Generation = 1
+		job := clustermap.Job{Nodes: []protocol.Node{mover}, Step: step}
+		if step == clustermap.Joining {
+			m.truth.Nodes[mover] = to
+		} else if step != clustermap.Done {
+			job.To = map[protocol.Node]clustermap.Endpoint{mover: to}
+		}
+		m.truth.Jobs = []*clustermap.Job{&job}
+	})
+}
+
+// Bug 2020. The backup cannot reach a and b, which may have settled payments with c's new host.
+func TestAHostThatMayHaveLostItsVoteDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
+	for _, step := range []clustermap.Step{clustermap.Swapping, clustermap.Joining} {
+		for _, mapAway := range []bool{false, true} {
+			withRig(t, func(r *rig) {
+				nodes := moving{newWorld(r)}
+				r.silent = protocol.SetOf(0, 1)
+				r.shipFrom(nodes, time.Hour)
+				nodes.goOn(clustermap.Copying)
+				time.Sleep(10 * second)
+				r.wantCurrent()
+
+				r.set(func() { nodes.mapAway = mapAway })
+				nodes.goOn(step)
+				swappedAt := time.Now()
+				time.Sleep(10 * second)
+				r.set(func() { nodes.mapAway = false })
+				time.Sleep(10 * second)
+				if claimed := r.newest().CurrentAt; claimed.After(swappedAt) || r.status().BehindMS < 19_000 {
+					t.Errorf("%s, with the map away %t: it claims the payments of %v after the swap", step, mapAway, claimed.Sub(swappedAt))
+				}
+				r.set(func() { r.silent = protocol.SetOf(0) })
+				time.Sleep(15 * second)
+				r.wantCurrent()
+				if step == clustermap.Swapping { // it is called off
+					r.set(func() { r.silent = protocol.SetOf(0, 1) })
+					nodes.goOn(clustermap.Done)
+					time.Sleep(15 * second)
+					r.wantCurrent()
+				}
+			})
+		}
+	}
 }
 
 func TestABackupNamesTheSitesThatItCannotReach(t *testing.T) {

@@ -58,6 +58,8 @@ type replica struct {
 	answeredAt   time.Time // when it last gave one, or else when the stream began
 	took         time.Duration
 	shunnedUntil time.Time
+	// settledAt is since when we have known the site's vote to be at this host. It is zero while the vote passes to another.
+	settledAt time.Time
 	// answers ends when the replica falls silent, so that no transfer waits for a site that has vanished.
 	answers context.Context
 }
@@ -74,7 +76,7 @@ func (s *shipper) followGroups(ctx context.Context, m *clustermap.Map) {
 			s.working.Go(func() { st.run(ctx) })
 		}
 		for site := range protocol.Site(protocol.Sites) {
-			s.streams[group].replicas[site].Host = admin.Host{Node: group.at(site), Endpoint: m.Nodes[group.at(site)]}
+			s.streams[group].place(group.at(site), m)
 		}
 	}
 	for group, st := range s.streams {
@@ -93,6 +95,21 @@ func (s *shipper) followGroups(ctx context.Context, m *clustermap.Map) {
 		}
 	}
 	s.followed = m
+}
+
+// place notes where a map has one of the replicas. The caller holds the lock.
+// A host that has lost its vote may not know that, so what it has said since the last map was current proves nothing.
+func (st *stream) place(node protocol.Node, m *clustermap.Map) {
+	r, host, swaps := &st.replicas[node.Site], admin.Host{Node: node, Endpoint: m.Nodes[node]}, m.Swaps(node)
+	if !r.settledAt.IsZero() && (swaps || r.Host != host) {
+		r.settledAt, st.goals = time.Time{}, nil
+		if st.currentAt.After(st.followedAt) {
+			st.currentAt = st.followedAt
+		}
+	}
+	if r.Host = host; r.settledAt.IsZero() && !swaps {
+		r.settledAt = time.Now()
+	}
 }
 
 // endLog records that a group has left the map. The caller holds the lock.
@@ -155,13 +172,13 @@ func (st *stream) poll(ctx context.Context, site protocol.Site) {
 	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
 		var host admin.Host
 		var stored uint64
+		var askedAt time.Time
 		patience := shipInterval
 		st.locked(func() {
-			if host, stored = r.Host, st.written.Logs[st.group].Last.Index; !r.askedAt.IsZero() {
+			if host, stored, askedAt = r.Host, st.written.Logs[st.group].Last.Index, time.Now(); !r.askedAt.IsZero() {
 				patience = max(patience, 2*r.took)
 			}
 		})
-		askedAt := time.Now()
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		stop := time.AfterFunc(patience, silence)
 		span, err := st.Nodes.KeepLog(asking, host, stored)
@@ -195,6 +212,13 @@ func (s *shipper) unreached() (nodes []protocol.Node) {
 	return nodes
 }
 
+func (r replica) silent() bool { return r.askedAt.IsZero() || r.answers.Err() != nil }
+
+// showsEnd reports whether its answer is that of one of the group's five voters, with all that it ever saved.
+func (r replica) showsEnd() bool {
+	return !r.Unproven && !r.settledAt.IsZero() && !r.askedAt.Before(r.settledAt)
+}
+
 // timeout bounds a small request to a replica that answers.
 func (r replica) timeout() time.Duration { return timing.Stretch(timing.GiveUp, 2, r.took) }
 
@@ -210,7 +234,7 @@ func (st *stream) answering() (replicas []replica) {
 		}
 		return r.took
 	}
-	replicas = slices.DeleteFunc(replicas, func(r replica) bool { return r.askedAt.IsZero() || r.answers.Err() != nil })
+	replicas = slices.DeleteFunc(replicas, replica.silent)
 	slices.SortStableFunc(replicas, func(a, b replica) int { return cmp.Compare(cost(a), cost(b)) })
 	return replicas
 }
@@ -260,7 +284,9 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 
 // addGoal notes where the replicas' latest answers say that the log ends.
 func (st *stream) addGoal() {
-	replicas := slices.DeleteFunc(st.answering(), func(r replica) bool { return r.Unproven })
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	replicas := slices.DeleteFunc(slices.Clone(st.replicas[:]), func(r replica) bool { return r.silent() || !r.showsEnd() })
 	if len(replicas) < protocol.Majority { // two alone may be cut off from the rest
 		return
 	}
@@ -270,7 +296,7 @@ func (st *stream) addGoal() {
 	askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
 	// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
 	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1], versions[len(versions)-2]}
-	st.locked(func() { st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g) })
+	st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g)
 }
 
 // reach notes how far the log is stored. The newest goal may always be a little ahead, and an older one may rest on a lie, or
