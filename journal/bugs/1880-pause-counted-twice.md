@@ -14,3 +14,8 @@ The monotonic clock is read last. `TestAPauseBesideTwoFastClocksDoesNotPushTimeA
 ## Cost
 
 One more reading of the clock for each heartbeat.
+
+## Attack
+
+A second reader paused the sound host at random, for up to 0.1, 1 or 10 s, before readings of either clock. The agreed time got ahead in 88 of 90 simulated runs without the fix, and in none with it.
+By reading, the peers' stopwatches and the site's clock count no pause twice. Real processes were not tried, since a signal would have to fall between two adjacent readings.

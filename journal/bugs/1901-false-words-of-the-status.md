@@ -1,6 +1,23 @@
 # 1901. Two false messages of the status
 
-Open. 2027-01-09. An outside test of the core found both, with controls. No fix has been tried, and neither has a test yet.
+Mended. 2027-01-09. An outside test of the core found both, with controls. Both broke A2.
 
-- With validators at only one site, no default Go client gets an answer, but the status says that payments settle and running clients go on. `findTooFewValidators` treats one site like two.
-- A site that `upgrade finalise --without` excused returns on 1bac1a95. Its validator sends no tail, so the stamps of sound checkers are judged wrong, and they are called stolen or faulty for an hour. `slot.judge` could say unknown of such a swap.
+## Validators at one site
+
+No default Go client got an answer, but the status said that payments settle and running clients go on. Only the count of spare sites knew that a client believes no fewer than two.
+
+`settling` now needs two sites with a validator that is ready, has the map, and at which payments do not fail. One is still enough if most sites are hidden from the status and test payments settle.
+
+`TestNothingSettlesWhileValidatorsServeAtOnlyOneSite` failed before. On real processes the finder's case is now critical, and its control still degraded.
+
+The cost is a critical status on a machine that reaches three sites' replicas, but only one site's validators.
+A validator that lacks a version of the coin key still counts, since from level 2 it can give the second word without one. We did not try that below level 2.
+
+## A false alarm of theft
+
+A site that `upgrade finalise --without` had excused returned on 1bac1a95. Its validator passed on level 2's stamps without the tails that they cover, so coordinators judged them wrong, and called it and sound checkers stolen or faulty for an hour.
+
+Such a stamp is now unknown. Its swap is refused as before, with no alarm. A thief gains nothing: a stamp that names no known key never raised one.
+
+`TestAStampIsNotCalledWrongForLackOfItsTail` failed before. On real processes the finder's case shows the alarm without the fix, and ends healthy with it.
+Two older tests forged swaps that had no tail, and wanted the alarm. The story's swaps now have one, and the other test expects "unknown" of its one swap without.
