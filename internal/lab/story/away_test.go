@@ -125,3 +125,34 @@ func TestALossyLeaderMakesWayThoughArchivesAreAway(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2080. The followers lose their leader for long enough to say so, and the winner hears that.
+func TestAnElectionEndsThoughEveryArchiveIsAway(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	home := protocol.Node{Role: protocol.Coordinator}
+	for range 11 {
+		r.expect(r.swapAt(home), protocol.InputAbsent)
+		r.World.Run(30 * time.Second)
+	}
+	r.mount = func(dir storage.FS) storage.FS { return awayDir{dir, new(true)} }
+	for site := range protocol.Site(protocol.Sites) {
+		r.Host(home.At(site)).Kill()
+		if err := r.Host(home.At(site)).Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r.World.Run(time.Minute); !r.member(home).Leads() {
+		t.Fatal("the first site does not lead")
+	}
+	r.Latency = func(_, _ protocol.Node) time.Duration { return 20 * time.Millisecond }
+	term := func() uint64 { return r.member(home.At(1)).Report().Replica.Term }
+	before, began := term(), r.Now()
+	r.Host(home).Kill()
+	r.expect(r.swapAt(home), protocol.InputAbsent)
+	if waited := r.Now() - began; waited > 2*time.Second {
+		t.Errorf("a payment waited %v", waited)
+	}
+	if r.World.Run(10 * time.Second); term() != before+1 {
+		t.Errorf("the term went from %d to %d, for the loss of one leader", before, term())
+	}
+}
