@@ -51,11 +51,13 @@ func TestDialRefusesTheWrongCluster(t *testing.T) {
 }
 
 func TestDialNamesEverySiteThatRefused(t *testing.T) {
-	sites, config := startFakeCluster()
-	sites.stop()
-	if _, err := client.Dial(t.Context(), config); err == nil || strings.Count(err.Error(), "connection refused") != len(sites) {
-		t.Errorf("got %v", err)
-	}
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := startFakeClusterFor(t, protocol.Validator)
+		sites.stop()
+		if _, err := client.Dial(t.Context(), config); err == nil || strings.Count(err.Error(), "connection refused") != len(sites) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestExpiryFollowsTheClustersClock(t *testing.T) {

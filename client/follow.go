@@ -282,7 +282,7 @@ func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 func (c *Client) askListing(ctx context.Context, v validator) *listing {
 	response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		c.denial.Store(&err)
+		c.denials.Store(v.site, err)
 	}
 	giver := c.roster.certificateAt(v.address)
 	if err != nil || giver == nil || response.Msg.Network != c.config.Network.String() {

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -51,7 +52,7 @@ func (s *listingSite) Coins(ctx context.Context, r *connect.Request[api.CoinsReq
 func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
-	config = client.Config{Network: network, TLS: provider.ClientConfig(), StateDir: t.TempDir()}
+	config = client.Config{Network: network, TLS: provider.ClientConfig(), StateDir: t.TempDir(), Dial: memnet.Dialer(t)}
 	lie := &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
 	for at := range protocol.Site(protocol.Sites) {
 		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")
@@ -59,6 +60,12 @@ func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 		site.version.Store(money.Version)
 		_, handler := apiconnect.NewProviderServiceHandler(site)
 		site.server = httptest.NewUnstartedServer(handler)
+		site.server.Listener.Close()
+		listener, err := memnet.Listen(t)
+		if err != nil {
+			t.Fatal(err)
+		}
+		site.server.Listener = listener
 		site.server.EnableHTTP2, site.server.TLS = true, credential.ServerConfig()
 		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 		site.server.StartTLS()
@@ -151,25 +158,29 @@ func TestOneAddressThatWorksIsEnoughToFindTheOthers(t *testing.T) {
 
 // The thief is the only site that answers, or it has one honest site beside it.
 func TestAClientDoesNotStartOnARevokedValidatorsWord(t *testing.T) {
-	for _, lost := range []int{3, 4} {
-		sites, config := startWithThief(t)
-		publish(sites, 2, sites[1:])
-		for _, site := range sites[len(sites)-lost:] {
-			site.server.Close()
+	memnet.Run(t, func(t *testing.T) {
+		for _, lost := range []int{3, 4} {
+			sites, config := startWithThief(t)
+			publish(sites, 2, sites[1:])
+			for _, site := range sites[len(sites)-lost:] {
+				site.server.Close()
+			}
+			if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+				t.Errorf("with %d sites lost, Dial returned %v", lost, err)
+			}
 		}
-		if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
-			t.Errorf("with %d sites lost, Dial returned %v", lost, err)
-		}
-	}
+	})
 }
 
 func TestTwoRevokedValidatorsThatAgreeDoNotStartAClient(t *testing.T) {
-	sites, config := startWithThief(t)
-	sites[1].list.Store(sites[0].list.Load())
-	for _, site := range sites[2:] {
-		site.server.Close()
-	}
-	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
-		t.Errorf("Dial returned %v", err)
-	}
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := startWithThief(t)
+		sites[1].list.Store(sites[0].list.Load())
+		for _, site := range sites[2:] {
+			site.server.Close()
+		}
+		if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+			t.Errorf("Dial returned %v", err)
+		}
+	})
 }

@@ -42,18 +42,20 @@ func TestAProgramWithNoHomeStillPays(t *testing.T) {
 
 // The validators at a and b are revoked. As the client starts again, c has an old map, and d and e are lost.
 func TestARestartedClientRemembersWhoIsRevoked(t *testing.T) {
-	sites, config := startWithThief(t)
-	signers := mapReplicas(2, 3, 4)
-	give(signedList(1, sites, signers), sites[:2]...)
-	give(signedList(2, sites[2:], signers), sites[2:]...)
-	dial(t, config).Close()
-	give(sites[0].list.Load(), sites[2])
-	sites[3].server.Close()
-	sites[4].server.Close()
-	if c, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
-		t.Errorf("Dial returned %v", err)
-		c.Close()
-	}
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := startWithThief(t)
+		signers := mapReplicas(2, 3, 4)
+		give(signedList(1, sites, signers), sites[:2]...)
+		give(signedList(2, sites[2:], signers), sites[2:]...)
+		dial(t, config).Close()
+		give(sites[0].list.Load(), sites[2])
+		sites[3].server.Close()
+		sites[4].server.Close()
+		if c, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+			t.Errorf("Dial returned %v", err)
+			c.Close()
+		}
+	})
 }
 
 func TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/roll"
 	"kestrel.example/kestrel/money"
@@ -61,14 +62,16 @@ func TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sites, config := startWithThief(t)
-			give(signedList(2, sites[2:], signers), sites[2:]...)
-			give(lie(sites), sites[:2]...)
-			sites[3].server.Close()
-			sites[4].server.Close()
-			if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
-				t.Errorf("Dial returned %v", err)
-			}
+			memnet.Run(t, func(t *testing.T) {
+				sites, config := startWithThief(t)
+				give(signedList(2, sites[2:], signers), sites[2:]...)
+				give(lie(sites), sites[:2]...)
+				sites[3].server.Close()
+				sites[4].server.Close()
+				if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+					t.Errorf("Dial returned %v", err)
+				}
+			})
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -42,17 +43,19 @@ func TestLoadTLSReadsTheFilesThatAnOperatorHandsOver(t *testing.T) {
 }
 
 func TestNoOtherNodePassesForAValidator(t *testing.T) {
-	for _, role := range []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Checker} {
-		sites, config := startFakeClusterAs(role)
-		c, err := client.Dial(t.Context(), config)
-		if err == nil {
-			c.Close()
+	memnet.Run(t, func(t *testing.T) {
+		for _, role := range []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Checker} {
+			sites, config := startFakeClusterFor(t, role)
+			c, err := client.Dial(t.Context(), config)
+			if err == nil {
+				c.Close()
+			}
+			if refused := err != nil && strings.Contains(err.Error(), "not a validator's"); refused == (role == protocol.Validator) {
+				t.Errorf("with the certificate of a %s: %v", role, err)
+			}
+			for _, site := range sites {
+				site.server.Close()
+			}
 		}
-		if refused := err != nil && strings.Contains(err.Error(), "not a validator's"); refused == (role == protocol.Validator) {
-			t.Errorf("with the certificate of a %s: %v", role, err)
-		}
-		for _, site := range sites {
-			site.server.Close()
-		}
-	}
+	})
 }

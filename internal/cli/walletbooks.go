@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/base/dial"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
@@ -155,7 +156,7 @@ func refundsCommand() *cobra.Command {
 		refunds, err := w.Refunds()
 		isOwed := func(r wallet.Refund) bool { return refundState(r) == "owed" }
 		if own, ours := w.(*wallet.Wallet); ours && slices.ContainsFunc(refunds, isOwed) {
-			if unasked := provider.callFor(cmd.Context(), w, own.Store().LookForLaterCopy); unasked != nil {
+			if unasked := provider.callFor(dial.Once(cmd.Context()), w, own.Store().LookForLaterCopy); unasked != nil {
 				cmd.PrintErrf("The cluster has not said whether this file is an old copy, so pay these only with kestrel wallet refund: %v\n", unasked)
 			}
 			refunds, err = w.Refunds()

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/dial"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/service"
 	"kestrel.example/kestrel/wallet"
@@ -95,7 +96,7 @@ func revokeCallerCommand() *cobra.Command {
 			return err
 		}
 		if own, ours := s.(ownStore); ours {
-			if untold := provider.call(cmd.Context(), func(ctx context.Context, c *client.Client) error { return own.SendOwedMarks(ctx, c) }); untold != nil {
+			if untold := provider.call(dial.Once(cmd.Context()), func(ctx context.Context, c *client.Client) error { return own.SendOwedMarks(ctx, c) }); untold != nil {
 				cmd.PrintErrf("An old copy of the file cannot learn of this until a service has run, since the cluster has not been told: %v\n", untold)
 			}
 		}

@@ -33,6 +33,14 @@ func ForACommand(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patientKey{}, max(patienceOf(ctx), timing.Failover))
 }
 
+type onceKey struct{}
+
+// Once returns a context under which a client that starts does not wait for sites that are down. It suits a command that can do its work without the cluster.
+func Once(ctx context.Context) context.Context { return context.WithValue(ctx, onceKey{}, true) }
+
+// OnlyOnce reports whether a context comes from [Once].
+func OnlyOnce(ctx context.Context) bool { return ctx.Value(onceKey{}) != nil }
+
 func patienceOf(ctx context.Context) time.Duration {
 	patience, _ := ctx.Value(patientKey{}).(time.Duration)
 	return patience
