@@ -8,11 +8,11 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 - With round trips of 2 s, two auditors and a lost site, one audit gave no answer in 60 s.
 - Three runs of `add-shard` with 256 ranges did not end in two minutes, on starved cores. Nobody traced them.
-- No clock has been stepped under a running node.
+- While the cluster's time is ahead, validators that restart when their site's coordinators are down tell their host's time. With three such sites the Go client follows, and payments that it signs in that outage expire at once.
+- Below level 2, with a coin key's version at only one site's validators, the status says that payments settle, though a client may get no second word (1901).
 - In `restart+two-sites` at the peak, with seed 1144604721, one group took 1.4 s to elect. In the simulator, shards took 1.6 to over 2 s if a third site had been back for under a second, on busy processors. The limit of one second on yielding to a candidate that cannot win would fit.
 - Cures for K88 and K89 were built, and contradict tests that limit elections: `TestTheLeadGoesRoundSlowlyWhileNoShardGetsOrders` and `TestPatienceWithAThirdLeaderEnds`, among others. No promise has those limits.
 - Each probe of the archive drops a whole volume from the page cache.
-- `intake.refusal` may say that a shard is full though the payment does not touch it.
 - With the client's defaults, one burst on saturated cores took 24 s and two took 5.5 s, against 4.6 s without them. Nobody traced it.
 - Go 1.26's race detector [can crash](ci.md#the-race-detector-aborts) in a test. Go 1.27 mends that, and needs a full round of tests.
 
@@ -22,7 +22,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - The records of a host that was left before a rotation stop a build with an x509 error.
 - `unpack` refuses the bundle of a site that missed `refound-map` and a rotation, until the old map replica's directory is moved away.
 - `KestrelCertificateExpiring` may fire at 30 days for a node's certificate, where 180 are promised.
-- `verify` beside `prune` may name false damage.
+- Seven of about 400 plans of restores with logs that were cut early had one coin more than the cluster. Payments that the load left unanswered would explain that, but nobody confirmed it.
+- A second restore is refused if `retire` is also run on a host that a site had left before the first.
 - With archives missing, the status says not to restart, though a new archive needs that.
 - One drain beside a new coin key took 150 s, on busy cores.
 - `--instead-of`: `--now` tolerates 5 min, but a build counts as ahead after 1. With a window under 4 min, a slow clock could replace a build that has run (1720).
@@ -35,14 +36,16 @@ These are suspicions, most of them from reading. Any may be false. What has been
 ## Clients
 
 - 1bac1a95 can open a newer store that has no passphrase. It leaves no marks, and may send payments that are held.
-- `Dial` gives up within 2 s while validators restart, and not always with `ErrTooFewSites`. It fails if only the default journal's directory cannot be opened.
-- `Audit` under `WithTwoSites` may never agree while mints go on.
+- `Dial` fails if only the default journal's directory cannot be opened.
+- `Audit` under `WithTwoSites` can still end with "try again" if only two honest sites answer while mints go on (2082).
 - `recoverOutputs` may put an old authority coin back, if a repeat of one mint races with the next.
+- A running old copy learns of a revocation only at its next look, up to a window later.
+- With a window that is no multiple of 4 s, a reservation's longest deadline is under 12,500 windows.
 - One order got 503 for over 90 s under a saturated limit.
 
 ## Fixes that nobody has attacked in their last form
 
-Those from 1600 on were mostly only read, and 1880 and 1900 not even that.
+Those from 1600 to 1767 were mostly only read.
 
 Of the fixes from 1300 on, those to leadership (1340 to 1349) were only read, and those to restores and the status (1460 to 1475) only in part. Nor were the mends that the attacks on 1300, 1381, 1382 and 900 led to.
 

@@ -22,7 +22,7 @@ On a full link the sender ticks every 20 ms, and asks about a backlog's payment 
 |---|---|---|
 | before | 6 | over 45 s |
 | slower ticks alone | 10 | 39.6 to 44.1 s |
-| all three | RUNS |
+| all three | 8 | 34.3 to 39.5 s |
 
 ## Failed attempts
 

@@ -550,8 +550,13 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1840](1840-slow-denial-lets-answers-pass.md) | A ledger that went back, and is slow to say so, has its answers passed on | mended, by undoing 1601 |
 | [1880](1880-pause-counted-twice.md) | A pause beside two fast clocks puts the agreed time ahead | mended |
 | [1900](1900-backup-believes-unproven-replicas.md) | A backup that lacks payments calls itself current | mended |
-| [1901](1901-false-words-of-the-status.md) | Two false messages of the status | open |
+| [1901](1901-false-words-of-the-status.md) | Two false messages of the status | mended |
 | [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | open |
 | [2001](2001-no-sale-under-a-stepped-clock.md) | A store makes no sale until its client has followed a step of the clock | mended |
+| [2020](2020-backup-believes-a-replaced-host.md) | A backup counts a host that has lost its vote, and calls itself current | mended |
 | [2040](2040-opening-a-directory-ignores-sigterm.md) | A replica that is short of descriptors as it opens its directory ignores SIGTERM | mended |
 | [2060](2060-thin-uplink-recovers-late.md) | Behind a thin uplink, the backlog of an outage outlasts its payments | mended |
+| [2080](2080-lead-goes-round-while-archives-are-away.md) | While every archive is away, the lead goes round without end | mended |
+| [2081](2081-dial-does-not-wait.md) | `Dial` does not wait for sites that are down | mended |
+| [2082](2082-two-site-audit-fails-while-minting.md) | An audit by two sites never finishes while the issuer mints | mended in part |
+| [2083](2083-one-full-shard-stops-all-change.md) | One full shard stops every payment that gives change | mended |
