@@ -22,6 +22,8 @@ import (
 //   - After it saves what must not happen twice, and before it reports that, it saves the number of a new mark, and sends the mark.
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
+//   - It saves a number only once the mark before has arrived, or has an earlier expiry. So a store that dies has at most one unsent, and
+//     would take another copy's mark of that number for its own. A store that has just been opened, or has idled, therefore sends two.
 //
 // One mark shows every copy that is older than it, so the calls that are waiting share the next. A sale is not reported without one: see [Wallet.markSale].
 // A payment is, since it has been sent by then.
@@ -39,6 +41,7 @@ const (
 	// lookLasts is how long a call's look also serves for its mark.
 	lookLasts = time.Second
 	// idleAfter is how long a store can go without a look, before every call waits for the next.
+	// After as long without a mark, another copy may have saved the next number.
 	idleAfter = 5 * lookLasts
 	// maxLookSteps bounds a look, in steps between marks. With the default window it is 35 days.
 	// A store that has no [fenceRow] looks back to clockErrorSteps before its last line, which is a day.
@@ -69,9 +72,11 @@ type fence struct {
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
 	looking         atomic.Int32                  // the calls that have begun a look
+	selling         atomic.Int32                  // the sales that wait for a mark; each is counted here before it is in changes
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
 	shown           atomic.Uint64                 // how many of them come before a mark of which the cluster has at least one twin
 	tried           atomic.Pointer[chan struct{}] // closed when the next try at a mark ends
+	markedAt        atomic.Pointer[time.Time]     // when a twin of a new mark last arrived
 	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
 	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
 	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
@@ -377,7 +382,7 @@ func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64, thoroug
 		case <-*tried:
 		case f.turn <- struct{}{}:
 			if waits() {
-				s.sendMarks(ctx, c, thorough)
+				s.sendMarks(ctx, c, markMode{thorough: thorough, hurried: true})
 			}
 			<-f.turn
 			return
@@ -415,11 +420,17 @@ func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
 	}
 	ctx, cancel := briefly(ctx, thoroughPatience)
 	defer cancel()
-	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, true) })
+	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, markMode{thorough: true}) })
+}
+
+// A markMode says how marks are sent.
+type markMode struct {
+	thorough bool // two sites must say that each has arrived
+	hurried  bool // a payment may be waiting, so a second mark is left owing, unless a sale waits too
 }
 
 // sendMarks needs the turn.
-func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err error) {
+func (s *Store) sendMarks(ctx context.Context, c Cluster, how markMode) (err error) {
 	f := s.fence
 	defer func() {
 		if err == nil {
@@ -433,7 +444,7 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 		return err
 	}
 	m := s.marksAt(c)
-	if err = s.lookAndMark(ctx, m, thorough); !errors.Is(err, errMistimed) {
+	if err = s.lookAndMark(ctx, m, how); !errors.Is(err, errMistimed) {
 		return err
 	}
 	// The client has yet to follow a step of its host's clock, which may also have cut the look short.
@@ -442,11 +453,11 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, thorough bool) (err er
 		return cmp.Or(err, errMistimed)
 	}
 	m.info.ClockOffset, f.lookEnded = m.info.ClockOffset+wrongBy, time.Time{}
-	return s.lookAndMark(ctx, m, thorough)
+	return s.lookAndMark(ctx, m, how)
 }
 
 // lookAndMark needs the turn.
-func (s *Store) lookAndMark(ctx context.Context, m marks, thorough bool) (err error) {
+func (s *Store) lookAndMark(ctx context.Context, m marks, how markMode) (err error) {
 	f := s.fence
 	if s.owesMark() && time.Since(f.lookEnded) > lookLasts { // or the new number could hide another copy's marks
 		if err := s.lookAt(ctx, m); err != nil {
@@ -457,7 +468,7 @@ func (s *Store) lookAndMark(ctx context.Context, m marks, thorough bool) (err er
 		return nil
 	}
 	changes := f.changes.Load()
-	if err = s.leaveNextMark(ctx, m, changes, thorough); err == nil {
+	if err = s.leaveNextMark(ctx, m, changes, how); err == nil {
 		f.marked.Store(changes)
 	} else {
 		s.changeFence(func(row *fenceRow) { row.Owed = true }) // as it was before the number was saved
@@ -466,8 +477,9 @@ func (s *Store) lookAndMark(ctx context.Context, m marks, thorough bool) (err er
 }
 
 // leaveNextMark needs the turn. The mark follows so many changes.
-func (s *Store) leaveNextMark(ctx context.Context, m marks, changes uint64, thorough bool) error {
-	at := m.lookFrom(s.fence.row.Load())
+func (s *Store) leaveNextMark(ctx context.Context, m marks, changes uint64, how markMode) error {
+	f := s.fence
+	at := m.lookFrom(f.row.Load())
 	if expiry := m.expiry(); at.Expiry < expiry {
 		at = markPlace{Expiry: expiry}
 	}
@@ -476,30 +488,66 @@ func (s *Store) leaveNextMark(ctx context.Context, m marks, changes uint64, thor
 			return err
 		}
 	}
-	var revoked [][]byte
-	next := markPlace{at.Expiry, at.Number + 1}
-	if err := s.changeFence(func(row *fenceRow) { row.Next, row.Owed, revoked = next, false, row.Revoked }); err != nil {
-		return err
+	// A sale's first mark and its second go together, so that a twin whose coordinator is away is awaited only once.
+	isHurried := how.hurried && f.selling.Load() == 0
+	count, owesSecond := 1, !isWithin(idleAfter, f.markedAt.Load())
+	if owesSecond && !isHurried {
+		count, owesSecond = 2, false
 	}
+	names, next := numberedFrom(at, count), markPlace{at.Expiry, at.Number + uint64(count)}
+	saves := mapAll(places(count), func(i int) func() error {
+		return sync.OnceValue(func() error {
+			return s.changeFence(func(row *fenceRow) {
+				row.Next, row.Owed = markPlace{at.Expiry, at.Number + uint64(i) + 1}, owesSecond || i < count-1
+			})
+		})
+	})
+	revoked := f.row.Load().Revoked
 	revocations := mapAll(revoked, func(hash []byte) markName { return revoking(hash, at.Expiry) })
 	err := forBothTwins(ctx, func(ctx context.Context, t twin) (err error) {
+		leave := func(all ...markName) error {
+			began := time.Now()
+			if err := m.leave(ctx, t, how.thorough || len(revoked) > 0, all...); err != nil || isHurried || time.Since(began) <= lookLasts {
+				return err
+			}
+			return f.checkNotOvertaken(ctx, m)
+		}
 		var lacking []markName
-		if at != s.fence.arrived[t] {
-			lacking, err = m.lackingBefore(ctx, t, at)
+		if at != f.arrived[t] {
+			if lacking, err = m.lackingBefore(ctx, t, at); err != nil {
+				return err
+			}
 		}
-		if err == nil { // revocations go first, since a copy asks about them once it has found a numbered mark
-			err = m.leave(ctx, t, thorough || len(revoked) > 0, slices.Concat(revocations, lacking, numberedFrom(at, 1))...)
+		// Revocations go first, since a copy asks about them once it has found a numbered mark.
+		if err := leave(slices.Concat(revocations, lacking)...); err != nil {
+			return err
 		}
-		if err == nil {
-			s.fence.arrived[t] = next
-			s.fence.shown.Store(changes)
+		for i, name := range names {
+			if err := saves[i](); err != nil {
+				return err
+			} else if err := leave(name); err != nil {
+				return err
+			}
+			f.markedAt.Store(new(time.Now()))
 		}
-		return err
+		f.arrived[t] = next
+		f.shown.Store(changes)
+		return nil
 	})
 	if err != nil || len(revoked) == 0 {
 		return err
 	}
 	return s.changeFence(func(row *fenceRow) { row.Revoked = row.Revoked[len(revoked):] })
+}
+
+// checkNotOvertaken follows a mark that was held up, since another copy may have sent it meanwhile. If it fails, the next look shows that copy.
+func (f *fence) checkNotOvertaken(ctx context.Context, m marks) error {
+	row := f.row.Load()
+	seen, err := m.search(ctx, m.lookFrom(row))
+	if err == nil && len(seen.expiries) > 0 && f.row.Load().Next == row.Next { // or else it is the other twin of this store's next mark
+		return errUnchecked
+	}
+	return err
 }
 
 // keepMarking finishes a first look that is too long for any one call, looks again before the next would be long, and sends the marks that calls have left owing.
@@ -526,7 +574,9 @@ func (s *Store) keepMarking(ctx context.Context, c Cluster, report func(error)) 
 				return s.changeFence(func(row *fenceRow) { row.Owed = true })
 			})
 		} else if s.owesMark() && !s.fence.hasMissedWithin(quickPatience) {
-			run(func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, s.fence.thorough.Allow()) })
+			run(func(ctx context.Context, c Cluster) error {
+				return s.sendMarks(ctx, c, markMode{thorough: s.fence.thorough.Allow()})
+			})
 		}
 	}
 }

@@ -279,8 +279,11 @@ func TestMarksKeepTheirBytes(t *testing.T) {
 		for ref := range l.outcomes {
 			ids = append(ids, ref.ID(network).String())
 		}
-		if slices.Sort(ids); !slices.Equal(ids, []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7"}) {
-			t.Errorf("the first mark is %s", ids)
+		if slices.Sort(ids); !slices.Equal(ids, []string{
+			"28ea653ed72cbdadc5c6e26c32e4bc2220d208eb09939ea9aeb0ff42f59d9faf", "5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452",
+			"6bd03ce7423dadcae3f2bdd2a7e01d24c472525ccfe6c926e2b59ccc31aee6e0", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7",
+		}) {
+			t.Errorf("the first two marks are %s", ids)
 		}
 	})
 }

@@ -102,13 +102,3 @@ func TestTwoBusyCopiesDoNotBothPayAKey(t *testing.T) {
 		wantPaidOnce(t, l, l, w.snapshot(t)(), func() testWallet { return w })
 	})
 }
-
-// Bug 2000. The older copy's mark has the number that the store had saved for its own, and so the same bytes.
-func TestAMarkThatWasNeverSentHidesNoOtherCopys(t *testing.T) {
-	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
-		old := w.snapshot(t)
-		returning := interrupt(t, l, w, true, func() error { return sell(w, wages) })
-		check(sell(old(), wallet.WithKey("another till")))
-		wantErrorIs(t, sell(returning(), wages), wallet.ErrDoubtful)
-	})
-}

@@ -25,6 +25,8 @@ func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
 	} else if err := w.view(account.mayPay); err != nil {
 		return err
 	}
+	f.selling.Add(1)
+	defer f.selling.Add(-1)
 	change := f.changes.Add(1)
 	s.beginMark(ctx, c, change)()
 	ctx, cancel := briefly(ctx, salePatience)
@@ -40,8 +42,8 @@ func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
 		case <-*tried:
 		case <-ctx.Done():
 		case f.turn <- struct{}{}:
-			if waits() && s.sendMarks(ctx, c, false) != nil && waits() {
-				sleep.For(ctx, askAgainInterval) // with the turn, since each try uses up a number
+			if waits() && s.sendMarks(ctx, c, markMode{}) != nil && waits() {
+				sleep.For(ctx, askAgainInterval) // with the turn, or every sale that waits would try
 			}
 			<-f.turn
 		}

@@ -117,3 +117,62 @@ func TestAnOldCopyWhoseClockHasSteppedDoubtsItsSale(t *testing.T) {
 		})
 	}
 }
+
+// The older copy's mark has the number that the store had saved for its own, and so the same bytes.
+func TestAMarkThatWasNeverSentHidesNoOtherCopys(t *testing.T) {
+	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
+		old := w.snapshot(t)
+		returning := interrupt(t, l, w, true, func() error { return sell(w, wages) })
+		check(sell(old(), wallet.WithKey("another till")))
+		wantErrorIs(t, sell(returning(), wages), wallet.ErrDoubtful)
+	})
+}
+
+func TestAStoreThatHasTriedManyTimesToSendAMarkHidesNoOtherCopys(t *testing.T) {
+	forEachTill(t, "gives up", func(t *testing.T, l *upgraded, w testWallet, sell till) {
+		old := w.snapshot(t)
+		returning := interrupt(t, l, w, false, func() error { return sell(w, wages) })
+		check(sell(old(), wallet.WithKey("another till")))
+		wantErrorIs(t, sell(returning(), wages), wallet.ErrDoubtful)
+	})
+}
+
+func TestAStandbysUnsentMarkHidesNoneOfAStoreThatKeptRunning(t *testing.T) {
+	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
+		w.receiveAll(t, l.ledger, l.give(w.Address(), 1, 1))
+		standby := w.snapshot(t)()
+		returning := interrupt(t, l, standby, true, func() error { return sell(standby, wages) })
+		check(sell(w, wallet.WithKey("another till")))
+		wantErrorIs(t, sell(returning(), wages), wallet.ErrDoubtful)
+	})
+}
+
+func TestAMarkThatWasNeverSentHidesNoOtherCopysPayment(t *testing.T) {
+	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
+		w.receiveAll(t, l.ledger, l.give(w.Address(), 1, 1))
+		old := w.snapshot(t)()
+		returning := interrupt(t, l, w, true, func() error { return sell(w, wages) })
+		must(old.Pay(t.Context(), l, stranger, 1, wallet.WithKey("k")))
+		check(old.Close())
+		w = returning()
+		check(w.store.LookForLaterCopy(t.Context(), l))
+		wantErrorIs(t, must(w.Balance()).Err(), wallet.ErrStale)
+	})
+}
+
+func TestAMarkThatIsHeldUpHidesNoOtherCopys(t *testing.T) {
+	for _, earlier := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx, w := newLedger(), t.Context(), mirrored(t)
+			w.receiveAll(t, l, l.give(w.Address(), earlier, 1))
+			old, sale := w.snapshot(t)(), l.give(w.Address(), 1, 7)[0]
+			var call sync.WaitGroup
+			defer call.Wait()
+			call.Go(func() {
+				wantErrorIs(t, errorOf(w.Receive(ctx, ledgerReturning{l, time.Now().Add(4 * time.Second)}, sale)), wallet.ErrDoubtful)
+			})
+			time.Sleep(2 * time.Second)
+			must(old.Receive(ctx, l, sale))
+		})
+	}
+}
