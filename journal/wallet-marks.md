@@ -70,3 +70,4 @@ In one of its two runs with no fault, 34 payments took up to 2.1 s.
 - **While marks fail,** calls stop waiting for them, and `Maintain` tries each second. Refusing the sale instead would let any one shard stop every sale.
 
 We have since accepted that cost: [a sale now fails for want of a mark](bugs/1000-machine-is-put-back.md#a-third-fix).
+A quiet store now sends [two marks](bugs/2000-unsent-mark-hides-another.md) for a change, which doubles the marks of a merchant that sells less often than once in five seconds.

@@ -102,3 +102,13 @@ func TestTwoBusyCopiesDoNotBothPayAKey(t *testing.T) {
 		wantPaidOnce(t, l, l, w.snapshot(t)(), func() testWallet { return w })
 	})
 }
+
+// Bug 2000. A payment waits for only the first of two marks, whose number the other copy has saved for its own.
+func TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden(t *testing.T) {
+	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
+		w.receiveAll(t, l.ledger, l.give(w.Address(), 1, 9))
+		old := w.snapshot(t)()
+		returning := interrupt(t, l, w, true, func() error { return sell(w, wallet.WithKey("till")) })
+		wantPaidOnce(t, l.ledger, l, old, returning)
+	})
+}

@@ -1,6 +1,6 @@
 # 1820. A keyed repeat reports a sale that another copy has made
 
-Mended, but for [2000](2000-unsent-mark-hides-another.md). 2027-01-09. The attack on the fix for 1000 found it on real processes.
+Mended. 2027-01-09. The attack on the fix for 1000 found it on real processes.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ We rejected a row that a keyed call writes when it gives up, as a call with no k
 
 One more commit for each sale of a store that sends marks, which calls that come together share. We did not time it.
 A sale that is never reported keeps a small row, and is doubtful once the wallet has lost history, even if its mark did arrive.
+
+## Attack
+
+A second tester killed a real service at random moments of 67 sales, and every repeat was accepted. With an older copy selling in between, the only second sales were those of [2000](2000-unsent-mark-hides-another.md), whose fix ended them.

@@ -1,24 +1,34 @@
 # 2000. A mark that was never sent hides another copy's
 
-Open. 2027-01-09. Found by reading, while mending [1820](1820-repeat-reports-an-unreported-sale.md). It was shown only against the tests' ledger.
+Mended, but for the cases below. 2027-01-09. Found by reading, while mending [1820](1820-repeat-reports-an-unreported-sale.md). The attack on that fix then showed it on real processes.
 
 ## How it showed
 
-A store saves a mark's number, and dies or is cut off before the cluster admits that mark. An older copy then makes the same sale, and sends a mark with that number and expiry.
-The first store returns, takes the mark for its own, and reports the sale too. It does not learn that it lacks whatever else the copy did under that mark.
+A service was killed at a random moment of a sale. An older copy accepted the receipt, and the first store returned and accepted it too, in 3 of 26 runs.
 
-The copy must act within the same half window, and send no more marks than the store left unsent. Any later mark of the copy's shows the store to be stale.
+## Cause
 
-## Why the present marks cannot mend it
+The store had saved a mark's number, and died before it sent the mark. The copy sent a mark with that number and expiry, which the store took for its own.
+No rule in the returning store can tell that from an ordinary crash after sending, so the copy must leave more than the store can have left unsent.
 
-Two histories leave the same store and the same cluster. In one, the store's mark arrives and the store then dies. In the other, the copy sends it.
-The first is an ordinary crash, after which a repeat is promised its result. So no rule in the returning store is right for both, and saving the number after sending would make that crash look like a later copy.
+## Fix
 
-## What could
+- A store saves a number only once the mark before it has arrived. So it has at most one unsent, however often it tries.
+- A store that has just been opened, or has sent no mark for five seconds, sends two, one after the other. A sale waits for both. A payment waits for the first, and leaves the second to `Maintain` or `Close`.
+- After a mark that took over a second, the store asks whether another copy has gone further meanwhile.
 
-A store could add a second mark to its first after each opening, named by the time within the half window, and save which those were. One that is unsure of its last mark would ask about all the other times.
-That was not built. It changes what a first mark is, which `TestMarksKeepTheirBytes` fixes. It doubles the marks of a merchant that runs a command for each sale, and adds some hundreds of questions to a look after a crash.
+The bytes of a mark are unchanged, and nothing new is doubted. We had planned a second kind of mark, named by the time, which would have added hundreds of questions to a look after a crash.
 
-## Test
+## Cost
 
-`TestAMarkThatWasNeverSentHidesNoOtherCopys`, which fails.
+A quiet store sends twice the marks, and its sale waits for one more mark and commit. We did not time that. A command that pays sends the second mark before it exits. A busy store sends no more than before.
+
+## What is left
+
+- A copy that reports a payment, and is lost before its second mark, can still be hidden (`TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden` fails). Waiting for both would add a third round to a quiet store's payment, which is promised in two seconds.
+- Two copies that run at once, and send marks within seconds of each other, can still send the same ones. That is bug 1764.
+
+## Tests
+
+`TestAMarkThatWasNeverSentHidesNoOtherCopys` and the four after it in `wallet/unmarked_test.go` failed before.
+On real processes, 44 runs of the same script gave no second sale, and 61 kills with no other copy gave no doubt.

@@ -21,3 +21,7 @@ That test again requires the sale, and fails without the fix. `TestAnOldCopyWhos
 ## Cost
 
 About 20 questions in turn for each mark, until the client has followed the step, which takes it a few seconds.
+
+## Attack
+
+A second tester only read the fix, and found nothing. No real clock was stepped.
