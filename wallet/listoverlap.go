@@ -26,6 +26,8 @@ type lists struct {
 	Open []string `json:"open"`
 	// Inherited has the keys of an earlier release's lists that have been put in Open. Such a release may add more whenever it has the store.
 	Inherited []string `json:"inherited,omitempty"`
+	// Waits outlast their calls, or the repeat of a list that was cut short as it waited would find the other finished, and pass for new.
+	Waits []listWait `json:"waits,omitempty"`
 }
 
 func (a account) lists() (l lists) {
@@ -57,7 +59,7 @@ func (a account) setListOpen(key string, open bool) {
 func (a account) addList(key string) (number uint64, beside []string) {
 	l := a.lists()
 	number, beside = l.Begun+1, slices.DeleteFunc(l.Open, a.isListPaid)
-	save(a.tx, a.key(listsTable), lists{number, append(beside, key), l.Inherited})
+	save(a.tx, a.key(listsTable), lists{number, append(beside, key), l.Inherited, l.Waits})
 	return number, beside
 }
 

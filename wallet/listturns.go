@@ -32,6 +32,7 @@ type listQueue struct {
 type listCall struct {
 	queue   *listQueue
 	key     string
+	began   time.Time
 	hasTurn bool
 	woken   chan struct{}   // another call has ended
 	met     map[string]bool // for each list whose call has ended during this one, whether a caller was told that it is paid; under queue.mu
@@ -40,7 +41,7 @@ type listCall struct {
 func (w *Wallet) joinListQueue(key string) *listCall {
 	stored, _ := w.store.listTurns.LoadOrStore(w.name, &listQueue{turn: semaphore.NewWeighted(1), began: time.Now(), interrupted: map[string]time.Time{}})
 	q := stored.(*listQueue)
-	call := &listCall{queue: q, key: key, woken: make(chan struct{}, 1), met: map[string]bool{}}
+	call := &listCall{queue: q, key: key, began: time.Now(), woken: make(chan struct{}, 1), met: map[string]bool{}}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.calls = append(q.calls, call)
@@ -86,8 +87,73 @@ func (q *listQueue) untilAbandoned(key string) time.Duration {
 	return listRepeatTime - time.Since(q.began)
 }
 
+// A listWait says that a list has had to wait for one that has paid some of its lines, and has yet to be paid or refused.
+type listWait struct {
+	Key string `json:"key"`
+	For string `json:"for"`
+}
+
+func (a account) listWaits() []listWait {
+	var l lists
+	load(a.tx, a.key(listsTable), &l)
+	return l.Waits
+}
+
+func (a account) listsAwaitedBy(key string) (others []string) {
+	for _, wait := range a.listWaits() {
+		if wait.Key == key {
+			others = append(others, wait.For)
+		}
+	}
+	return others
+}
+
+// saveListWaits is for a list that is about to wait for some others.
+func (w *Wallet) saveListWaits(r *listRun, others func(account) []string) error {
+	err := w.update(func(a account) error {
+		var waits []listWait
+		for _, key := range others(a) {
+			wait := listWait{r.key.Name, key}
+			if !r.mayWaitFor(a, key) || slices.Contains(a.listWaits(), wait) {
+				continue
+			} else if _, shared := a.firstToShare([]string{key}, r.batches); shared > 0 {
+				waits = append(waits, wait)
+			}
+		}
+		if len(waits) == 0 {
+			return errDryRun
+		}
+		l := a.lists()
+		l.Waits = append(l.Waits, waits...)
+		save(a.tx, a.key(listsTable), l)
+		return nil
+	})
+	if err == errDryRun {
+		return nil
+	}
+	return err
+}
+
+// endListWaits is for a call that has had its turn, and is about to answer. If the answer is that the list is paid, no other waits for it any more.
+// If it fails, a list is refused once more, so the answer stands.
+func (w *Wallet) endListWaits(key string, toldPaid bool) {
+	ended := func(wait listWait) bool { return wait.Key == key || toldPaid && wait.For == key }
+	_ = w.update(func(a account) error {
+		if !slices.ContainsFunc(a.listWaits(), ended) {
+			return errDryRun
+		}
+		l := a.lists()
+		l.Waits = slices.DeleteFunc(l.Waits, ended)
+		save(a.tx, a.key(listsTable), l)
+		return nil
+	})
+}
+
 // awaitListTurn takes the turn, but passes it on while the list waits for another. It brings run.ahead up to date.
 func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun) error {
+	if err := w.saveListWaits(run, account.unfinishedLists); err != nil {
+		return err
+	}
 	for q := call.queue; ; {
 		if err := q.turn.Acquire(ctx, 1); err != nil {
 			return err
@@ -99,7 +165,10 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 			slices.Sort(others)
 			run.ahead = slices.DeleteFunc(slices.Compact(others), func(key string) bool {
 				mayWait := run.mayWaitFor(a, key)
-				if mayWait && !met[key] {
+				// One that goes on failing with no payment, as for lack of money, must not hold up every other.
+				_, hasHadCall := met[key]
+				stuck := hasHadCall && time.Since(call.began) >= listRepeatTime && len(a.paymentsOfList(key)) == 0
+				if mayWait && !met[key] && !stuck {
 					wait = max(wait, q.untilAbandoned(key))
 				}
 				return mayWait && met[key]
@@ -109,8 +178,11 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 		if err != nil || wait <= 0 {
 			return err
 		}
+		err = w.saveListWaits(run, func(account) []string { return run.ahead })
 		call.hasTurn = false
-		q.turn.Release(1)
+		if q.turn.Release(1); err != nil {
+			return err
+		}
 		select {
 		case <-call.woken:
 		case <-time.After(wait):

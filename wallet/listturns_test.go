@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,5 +100,59 @@ func TestTwoTriesAtAListThatWaitForARepeatPayOnce(t *testing.T) {
 		must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
 		tries.Wait()
 		wantSpendable(t, w, 87)
+	})
+}
+
+func TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for _, seenThrough := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l, ctx := newLedger(), t.Context()
+				w, second := funded(t, l, 100), wallet.WithKey("second")
+				l.after = away
+				wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3), wages)), wallet.ErrPending)
+				l.after = nil
+				brief, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				wantErrorIs(t, errorOf(w.PayList(brief, l, linesOf(1, 2, 4), second)), wallet.ErrMaybePaid)
+				if check(w.Resume(ctx, l)); seenThrough {
+					must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
+				}
+				if restarts {
+					check(w.store.Close())
+					w = open(t, w.path)
+				}
+				if !seenThrough {
+					wantError(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), second)), "if both are meant, repeat this one")
+					wantSpendable(t, w, 94)
+				}
+				must(w.PayList(ctx, l, linesOf(1, 2, 4), second))
+				wantSpendable(t, w, 87)
+			})
+		}
+	}
+}
+
+func TestAListThatIsRepeatedWithoutTheMoneyHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.before = away
+		w.Pay(ctx, l, stranger, 1) // which holds the only coin
+		w.PayList(ctx, l, linesOf(39, 41), wages)
+		l.before = nil
+		check(w.Resume(ctx, l))
+		must(w.Pay(ctx, l, stranger, 50))
+		var repeats sync.WaitGroup
+		defer repeats.Wait()
+		repeats.Go(func() {
+			for range 60 {
+				wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(39, 41), wages)), wallet.ErrPending)
+				time.Sleep(time.Second)
+			}
+		})
+		brief, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		wantErrorIs(t, errorOf(w.PayList(brief, l, linesOf(5), wallet.WithKey("another"))), nil)
 	})
 }

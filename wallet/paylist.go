@@ -243,11 +243,18 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	run := listRun{key: key, options: o, batches: batchesOf(key.Name, payees, order), results: results}
 	if !o.dryRun {
 		call := w.joinListQueue(key.Name)
-		defer func() { call.leave(err == nil && ctx.Err() == nil && !o.giveUp) }()
+		defer func() {
+			answered := call.hasTurn && ctx.Err() == nil && !errors.Is(err, ErrMaybePaid)
+			toldPaid := answered && err == nil && !o.giveUp
+			if answered {
+				w.endListWaits(key.Name, toldPaid)
+			}
+			call.leave(toldPaid)
+		}()
 		if !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			early := listRun{key: key, options: o, batches: run.batches, results: make([]PayeeResult, len(payees)), early: true}
 			if err := w.update(func(a account) error {
-				run.ahead = a.unfinishedLists()
+				run.ahead = append(a.unfinishedLists(), a.listsAwaitedBy(key.Name)...)
 				return cmp.Or(early.begin(a, c), errDryRun)
 			}); errors.Is(err, errUnfinishedList) {
 				return early.results, err

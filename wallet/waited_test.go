@@ -34,6 +34,15 @@ func TestASaleWithNoReplyMayHaveBeenTaken(t *testing.T) {
 	wantErrorIs(t, errorOf(w.Take(ended, l, newLedger().give(w.Address(), 1, 7)[0])), wallet.ErrPending)
 }
 
+func TestATokenWithNoReplyMayHaveBeenTaken(t *testing.T) {
+	l, _, _, token := reserved(t)
+	own, _ := served(t, l.ledger, "")
+	w := must(must(wallet.Connect(own.path, "")).Wallet(wallet.DefaultOwner))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	wantErrorIs(t, errorOf(w.TakeToken(ended, l, token, time.Now().Add(time.Minute))), wallet.ErrPending)
+}
+
 // A ledgerOnBudget tells only so many outcomes, as one call can learn under a rate limit.
 type ledgerOnBudget struct {
 	*ledger
