@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel.example/kestrel/money"
 )
@@ -96,6 +97,9 @@ func (w *Wallet) Sign(ctx context.Context, c Cluster, id money.ID, signature mon
 		}
 		return s, nil
 	})
+	if errors.Is(err, errNotFound) {
+		return Payment{}, w.doubtAbsence(ctx, c, err, time.Time{})
+	}
 	p.Repeated = repeated
 	return p, onlyPending(err)
 }

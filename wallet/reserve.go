@@ -71,7 +71,8 @@ type takenToken struct {
 // A wallet that may have taken the token in history that it has lost gives [ErrDoubtful].
 //
 // Prefer [Lasting] to a time that is worked out from this host's clock. If that is slow, the cover is short by as much.
-func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil time.Time, options ...PayOption) (repeated bool, _ error) {
+func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil time.Time, options ...PayOption) (repeated bool, err error) {
+	defer func() { err = maybeTaken(err) }()
 	o := gatherOptions(options)
 	if neededUntil.IsZero() && o.lasting == nil {
 		return false, invalid(errors.New("say by when you will have captured, or the payer could choose a deadline that passes while you serve it"))

@@ -212,7 +212,14 @@ func signCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return saveOrder(out, order, args[0])
+		latest, err := wallet.ReadOrder(args[0]) // which another holder may have signed meanwhile
+		if err != nil {
+			return err
+		}
+		if err := latest.Merge(order); err != nil {
+			return fmt.Errorf("%s has changed since it was shown, so no signature was saved: %w", args[0], err)
+		}
+		return saveOrder(out, latest, args[0])
 	}
 	return cmd
 }

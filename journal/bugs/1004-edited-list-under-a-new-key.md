@@ -25,7 +25,7 @@ A program cannot have two lists unfinished that are mostly the same, such as two
 
 ## Attack
 
-Nobody has attacked the fix yet.
+On real processes, a program's copy with one line of ten corrected was refused. The wait that 1821 added let it through, until [2100](2100-wait-ends-with-its-call.md) was mended.
 
 ## A second fix
 

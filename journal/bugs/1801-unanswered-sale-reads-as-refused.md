@@ -16,8 +16,12 @@ A missing reply gives `ErrPending` and exit code 4. Both commands take `--idempo
 
 ## Tests
 
-`TestASaleWithNoReplyMayHaveBeenTaken`. The changes to `take-token` have no test of their own.
+`TestASaleWithNoReplyMayHaveBeenTaken`. For `take-token`, `TestATokenWithNoReplyMayHaveBeenTaken` and `TestTakeTokenSaysWhetherItHasTakenTheToken`.
 
 ## Cost
 
 None.
+
+## Attack
+
+A failing disk gave the same wrong exit code ([2102](2102-failed-write-reads-as-refused.md)).

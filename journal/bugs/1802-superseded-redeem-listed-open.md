@@ -26,3 +26,7 @@ A first attempt called it void as soon as the cluster told of a succession. That
 It is still listed as open for up to two admission windows after the succession, since the wallet cannot tell a copy that is in doubt from one that was never sent: both are "undecided".
 Under a short window it is a minute, for which validators keep a lineage. So the first case, which asks at once, still sees "open".
 Where [1084](1084-first-issuer-redeems-again.md) lets the first issuer redeem again, an order that is listed as void can settle, and is then listed as settled.
+
+## Attack
+
+The fix was only read, which found nothing.

@@ -27,3 +27,8 @@ The killed service's test was also run with 4 owners in place of 40, and no two 
 A corrected copy is refused up to 5 s later. Any new list of a program waits likewise for an interrupted one that has made no payment.
 A program that sends a corrected list while it still waits for the first, or goes on repeating that, pays both, as in 1bac1a95: it makes the same calls as one that means both.
 A list that is identical to an unfinished one, or comes from a file, is refused at once as before ([802](802-two-lists-pay-one-line.md)). The killed service's test can draw two identical lists at once, by calculation in at most one run of 1,000 (35 lists, each beside 23 others, of 780,000 possible).
+
+## Attack
+
+On real processes it found two faults that the wait had brought: [2100](2100-wait-ends-with-its-call.md) and [2101](2101-list-without-money-holds-up-others.md).
+By reading, a list also waits for as long as a program repeats a partly paid one that it resembles. And a call counts as told if its connection is open, though a proxy's client may have gone.
