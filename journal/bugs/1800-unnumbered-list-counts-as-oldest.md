@@ -21,3 +21,7 @@ If either of two lists has no number, the times at which they began give their o
 ## Cost
 
 None. Of two that began in the same second, the numbered one still counts as later, which pays nothing twice.
+
+## Attack
+
+Reading found nothing, and both cases hold on real processes with 1bac1a95.

@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-A failing disk gave the same wrong exit code ([2102](2102-failed-write-reads-as-refused.md)).
+The original case holds on real processes. A failing disk gave the same wrong exit code ([2102](2102-failed-write-reads-as-refused.md)).

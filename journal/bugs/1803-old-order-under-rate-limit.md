@@ -23,3 +23,7 @@ Otherwise it must ask about every copy. It does that in steps that double, and a
 
 One more question about coins, for an order that is over two admission windows old, and up to about ten more round trips if they are spent.
 The book's row has a new field, which earlier releases ignore. Only "expired" is noted, so copies that the cluster has pruned, or that a restore calls lost, are asked about at each call, with all that follow them.
+
+## Attack
+
+Reading found nothing, and the original case holds on real processes.
