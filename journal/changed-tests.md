@@ -792,3 +792,11 @@ The readers judged these from the changes, and ran few of them.
 | TestSlowLinksThatAreJustOverDelayNoFailover | now ordinary, same body (1345) | as strict |
 | TestAFlippedBitInTheBytesInFlightStopsNoPayments | now ordinary, same body (1346) | as strict |
 | planted backup-without-a-mark-passes, log-time-from-one-clock | refitted | same meaning (read) |
+
+## With the fixes from 1800 and 2000 on
+
+| test | what changed, and why | the second reader's verdict |
+|---|---|---|
+| `TestKilledServiceEndsWithExactBooks` | Its lists' references are gone again (1821). | Accepted: the file is byte for byte that of 1bac1a95. It passed 24 of 24 runs. |
+| `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | The branch that took "try again" for a sale is gone (2001). | Accepted: as strict as at 9b5b5c7c, with the same steps and checks. |
+| `TestAMarkThatWasNeverSentHidesNoOtherCopys` | Now an ordinary test (2000). | Its body is unchanged. |

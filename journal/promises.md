@@ -5,9 +5,26 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `18159168`
+
+**This is the latest check of all three parts.** It came before the fixes numbered from 1800 to 1803 and from 2000 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eight in the wallet and issuer, four in the core and its client, and three in the operator's tools.
+Two of them paid a key twice, from a running old copy of a wallet. One stopped all payments while every archive was away.
+
+The core's record has about 205,000 confirmed payments from 22 runs, at levels 1 and 2, mostly at 10 to 50 stories a second. Its faults included clocks that were stepped under running nodes, full disks, failed and slow system calls, rot and flipped bits, but no power cut.
+**No checked run lost a confirmed payment, spent a coin twice or changed a final answer.** The checker caught planted faults. Three more runs were stopped early, and not checked.
+About 25 restores lost no claimed confirmation, and separate books agreed with two services over about 3,100 keys.
+
+| verdict | promises |
+|---|---|
+| **broken** | F13, W2 (bug 2080), PR11 (2081), W7 (2082), SE10, W8 (2083), WL3 (1801, 2102), WL2, SV1, SV2 (2103, 2160 on), U2 (2140), BK1, BK2, BK5 (2180 on) |
+| in doubt | W1 took 2.24 s once, on shared cores, and otherwise about a second. |
+| kept | B1 to B7, B9, S1 to S8, S12, W3 to W5, F1 to F4, F7, F8, C1, C3, C7, A4, PR1, PR5, PR6, PR8, PR9, BK3, RS1, RS5, RS6, RS8, RS9, CT3, CT5, WL1, WL4 to WL6, WL8, WL9, WL11, WL14, SV3, SV6, SV8, SV10, RT1, RT3, RT5, RT6, RT8, I2, I7 |
+| kept in part | B8, S9 to S11, F6, F9 to F12, C2, C5, C6, C9, A3, A5 to A8, PR2, PR10, PR12, BK4, BK6, RS2 to RS4, RS7, U1, U3 to U7, CT2, CT4, CT6, SE5, WL7, WL10, WL15, SV5, SV7, SV9, RT2, I8, N3 |
+| not tried | All others. |
+
 ## The check of `9b5b5c7c`
 
-**This is the latest check.** It came before the fixes from number 1600 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eleven in the clients, two in the operator's tools, and two false messages of the status.
+It came before the fixes from number 1600 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eleven in the clients, two in the operator's tools, and two false messages of the status.
 
 The core's record has about 57,000 confirmed payments from 12 runs, at 10 to 50 a second, some through the default Go client. Its faults included upgrades, wipes, old copies, 44 random plans of partial faults, and power cuts that dropped unsynced writes on one shared ext4 image.
 **No run lost a confirmed payment, spent a coin twice or changed a final answer.** The checker's planted faults were not run again. About 15 restores with claims lost no confirmation, and separate books agreed with two services over 2,171 keys.

@@ -551,7 +551,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1880](1880-pause-counted-twice.md) | A pause beside two fast clocks puts the agreed time ahead | mended |
 | [1900](1900-backup-believes-unproven-replicas.md) | A backup that lacks payments calls itself current | mended |
 | [1901](1901-false-words-of-the-status.md) | Two false messages of the status | mended |
-| [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | open |
+| [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | mended in part |
 | [2001](2001-no-sale-under-a-stepped-clock.md) | A store makes no sale until its client has followed a step of the clock | mended |
 | [2020](2020-backup-believes-a-replaced-host.md) | A backup counts a host that has lost its vote, and calls itself current | mended |
 | [2040](2040-opening-a-directory-ignores-sigterm.md) | A replica that is short of descriptors as it opens its directory ignores SIGTERM | mended |
@@ -560,3 +560,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2081](2081-dial-does-not-wait.md) | `Dial` does not wait for sites that are down | mended |
 | [2082](2082-two-site-audit-fails-while-minting.md) | An audit by two sites never finishes while the issuer mints | mended in part |
 | [2083](2083-one-full-shard-stops-all-change.md) | One full shard stops every payment that gives change | mended |
+| [2100](2100-wait-ends-with-its-call.md) | A corrected list is paid in full if its call ends while it waits | mended |
+| [2101](2101-list-without-money-holds-up-others.md) | A list that is repeated without the money holds up every other | mended |
+| [2102](2102-failed-write-reads-as-refused.md) | What is taken as the disk fails reads as refused | mended |
+| [2103](2103-old-copy-denies-signed-payment.md) | An old copy denies a payment that a device has signed | mended |
+| [2104](2104-holder-drops-a-signature.md) | A holder's signature replaces another's | mended |

@@ -44,7 +44,7 @@ From 12412f6c on, the benchmark has all the client's defaults, with its journal 
     kestrel-lab faults --rate 170000 --site-mbit 1224 --only CASE
 
 These are all the runs. No answer was wrong or missing. The last column is the most cores that the host took in one second, where the report gave it.
-The first eight cases ran on the product code of 9b5b5c7c, with one site's word. The others ran on that of 12412f6c, with the defaults. The other thirteen cases of the rows `site`, `machine` and `change` have not run.
+The first eight cases ran on the product code of 9b5b5c7c, with one site's word. The others ran on that of 12412f6c, with the defaults. Six more are [below](#without-the-vector-unit). The changes `add-shard`, `drain-shard`, `add-coordinator`, `add-validator`, `move-replica`, `rotate-authority` and `backup` have run only beside the loss of two sites.
 
 | case | longest wait, ms | cores taken |
 |---|---|---|
@@ -65,3 +65,25 @@ The first eight cases ran on the product code of 9b5b5c7c, with one site's word.
 | `slow-validator` | 1,086, 1,139, 1,357 | -, 4.3, - |
 
 In the run of 28 s the host took 10.8 cores on average. The cluster settled only 10,741 a second, with 22 elections. That is a collapse, and more than the missing cores explain ([bug 75](../bugs/75-scarce-processors.md)).
+
+## Without the vector unit
+
+These ran at d203a3fd, on a machine whose processor lacks IFMA, and whose host was busy. Only the end of each report was kept, so most figures are missing.
+
+| case | runs within their bounds | longest wait, ms |
+|---|---|---|
+| `cut-off-machine` | 3 of 3 | |
+| `backup+two-sites` | 3 of 3 | 1,277, 1,415, 1,375 |
+| `wipe`, `late-machine`, `add-validator+two-sites` | **2 of 3** each | The misses were all in one run, in which the host took 1.1 cores on average, against 0.2 and 0.1. |
+| `rotate-authority+two-sites` | **0 of 3** | |
+
+The last case ran three more times, at e9f964fd. No answer was wrong.
+
+| longest wait, ms | cores that the host took, on average and at most |
+|---|---|
+| **2,039** | 1.0, 6.3 |
+| **2,983** | 0.9, 11.0 |
+| **over 45,000** | 5.0, 15.9 |
+
+In the first two, the loss of two sites cost 1.6 s, and the longest wait came amid the later restarts. The third collapsed: it settled 125,515 a second, with 83 elections, and 7 million payments were given up (bug 75).
+We did not run this case at 1bac1a95, or with the vector unit.
