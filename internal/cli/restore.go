@@ -263,7 +263,7 @@ The command ends once the cluster can start, which is one admission window after
 				text += ", and is empty, since it has been fetched before"
 			}
 		}
-		if opens := time.Unix(d.Cluster.Map().Topology.LastRestore().Opens, 0); time.Until(opens) > 0 {
+		if opens := time.Unix(nodes[0].Opens, 0); time.Until(opens) > 0 {
 			cmd.PrintErrf("The bundles are written, and you may install them now. The cluster can start at %s, when the old one's payments have all expired. It is safe to interrupt this wait.\n", opens.UTC().Format(time.RFC3339))
 			sleep.For(cmd.Context(), time.Until(opens))
 		}

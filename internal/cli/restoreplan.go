@@ -88,7 +88,7 @@ func describePlan(p restore.Plan) string {
 	listIn(t, "A BUILD IS REFUSED until three replicas of each of these are retired or destroyed", p.Unfenced, asItIs)
 
 	t.line("\nAfter %s, the ledger balances: the supply is %s, in %s.", plural(p.Redone, "redone payment"), p.Supply, plural(int(p.Coins), "coin"))
-	t.line("The new cluster's clock starts at %s, and can never go back.", unixTime(p.LogTime))
+	t.line("The new cluster's clock starts at %s, and can never go back. Its level is %d.", unixTime(p.LogTime), p.Level)
 	if p.Span == (protocol.Span{}) {
 		t.WriteString("No confirmed payment is lost.")
 	} else {

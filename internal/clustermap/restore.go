@@ -10,6 +10,7 @@ import (
 )
 
 // ForRestore returns the first version of a restored cluster's map, in a later epoch, with the revocations of all the other copies.
+// It has their highest level, so an upgrade that is not finalised stays so. Only the base level rises, since it has no restores.
 // Every node is a new generation at its old address, and no job is under way. The caller adds the restore, and any new addresses.
 func (m *Map) ForRestore(epoch uint64, now time.Time, others ...*Map) (*Map, error) {
 	next, err := m.Refound(m.Nodes, now, others...)
@@ -36,7 +37,10 @@ func (m *Map) ForRestore(epoch uint64, now time.Time, others ...*Map) (*Map, err
 		endpoint.Generation = next.Version
 		next.Nodes[node] = endpoint
 	}
-	next.Jobs, t.Level = nil, release.Newest
+	next.Jobs, t.Level = nil, max(t.Level, release.Stamps, release.Oldest)
+	for _, other := range others {
+		t.Level = max(t.Level, other.Topology.Level)
+	}
 	t.Goal.Number, t.Goal.Coordinators = next.Version, len(t.Coordinators)
 	t.Retention = protocol.Retention{} // the last copy may lack a longer one
 	return next, next.Check()

@@ -144,6 +144,9 @@ func (f *Follower) Handovers() protocol.Handovers { return f.ledger.homes.Handov
 // NeedsStamps reports whether the log requires them.
 func (f *Follower) NeedsStamps() bool { return f.ledger.needsStamps }
 
+// Level returns the highest that the log has reached.
+func (f *Follower) Level() release.Level { return f.ledger.record.Level() }
+
 // A Script writes a coordinator's log, so that a restore can be tested and timed without a cluster.
 type Script struct {
 	Audit uint64 // the number of the newest audit

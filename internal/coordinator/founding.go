@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"math"
 
 	"kestrel.example/kestrel/internal/base/hot"
@@ -55,6 +56,13 @@ func (o *Outcomes) Confirm(ref protocol.Ref, bytes []byte) {
 // Reject adds a payment that a log has rejected.
 func (o *Outcomes) Reject(ref protocol.Ref) {
 	o.refs, o.verdicts = append(o.refs, ref), append(o.verdicts, rejected)
+}
+
+// DropTails forgets what no checkpoint below [release.Guards] can hold.
+func (o *Outcomes) DropTails() {
+	for i, ref := range o.refs {
+		o.refs[i] = ref.Short()
+	}
 }
 
 // Len returns how many there are.
@@ -124,18 +132,22 @@ type Start struct {
 	Goal        protocol.Goal
 	Owners      protocol.Owners
 	NeedsStamps bool
+	Level       release.Level // no lower than that of the old log
 }
 
 // Finish seals every outcome, and returns the checkpoint. Its blobs are in out, or else among the base's. Audits are numbered afresh.
 func (f Founding) Finish(s Start, out storage.FS) (storage.Checkpoint, error) {
 	l := &f.c.ledger
+	if s.Level < release.Guards && len(l.late.sorted) > 0 {
+		return storage.Checkpoint{}, errors.New("it has outcomes that a checkpoint of the cluster's level cannot hold")
+	}
 	l.goal, l.owners, l.moves, l.needsStamps = s.Goal, s.Owners, nil, s.NeedsStamps
 	l.time, l.audits, l.termsSkipped, l.supply = s.Time, 0, 0, supply{f.Supply()}
 	l.batches, l.admitted, l.waiting = nil, hot.Map[payment]{}, hot.Map[*waiting]{}
 	l.holders, l.skipped = nil, 0 // a succession that another group had told of may be lost
 	l.outcomes.SealBefore(s.Time)
 	l.record = witness.NewRecord(f.c.Self, f.c.Log, &f.c.out)
-	if err := l.record.Begin(witness.Request{Level: release.Newest}); err != nil {
+	if err := l.record.Begin(witness.Request{Level: s.Level}); err != nil {
 		return storage.Checkpoint{}, err
 	}
 	return f.c.Save().Write(out)

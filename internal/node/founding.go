@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // Sites that are installed again from kept bundles look like a new cluster. See journal/founding-once.md.
@@ -19,10 +23,17 @@ const (
 
 // awaitOpening waits until a restored coordinator's time is no longer ahead of its host's. That time can never go back, and deadlines
 // pass by it. A group needs three founders, so neither the clock that built it nor two hosts' clocks can put it ahead.
-func (n *node) awaitOpening(ctx context.Context) error {
-	opens := time.Unix(n.restore.Opens, 0)
-	if n.Self.Role != protocol.Coordinator || time.Until(opens) <= 0 {
+func (n *node) awaitOpening(ctx context.Context, dir storage.FS) error {
+	if n.Self.Role != protocol.Coordinator || n.restore.Build == "" {
 		return nil
+	}
+	first, err := directory.ReadFirst(dir, n.Self, n.Cluster.Genesis.Ledger(n.restore.Build))
+	if errors.Is(err, fs.ErrNotExist) { // so it cannot be founded, or has been
+		return nil
+	}
+	opens := time.Unix(first.Opens, 0)
+	if err != nil || time.Until(opens) <= 0 {
+		return err
 	}
 	n.Log.Warn("this restored coordinator waits until its host's clock has reached the new cluster's time", "until", opens.UTC(),
 		"remedy", "if that is over an admission window away, check this host's clock. If it is right, the build's was ahead: see docs/restore.md")

@@ -72,7 +72,7 @@ func (f *founders) unpack(text string) string {
 	if f.restore.Build != "" {
 		dir := must(storage.OpenDir(path))
 		defer dir.Close()
-		must(0, directory.WriteFirst(dir, founder, f.Genesis.Ledger(f.restore.Build), storage.Checkpoint{}))
+		must(0, directory.First{}.Write(dir, founder, f.Genesis.Ledger(f.restore.Build)))
 	}
 	return path
 }

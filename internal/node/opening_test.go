@@ -29,11 +29,11 @@ func foundRestoredCoordinator(t *testing.T, opens time.Time, patience time.Durat
 		go admin.Port{Cluster: c, Credential: must(c.NodeCredential(self.At(site))), Log: log}.Serve(t.Context(), f.ports[site])
 	}
 	n := &node{Options: Options{Cluster: c, Self: self, DataDir: t.TempDir(), Log: log}, credential: must(c.NodeCredential(self)), restore: f.restore}
-	n.restore.Time, n.restore.Opens, n.admin = opens.Unix(), opens.Unix(), admin.NewClient(c, n.credential)
+	n.admin = admin.NewClient(c, n.credential)
 	dir := must(storage.OpenDir(n.DataDir))
 	defer dir.Close()
 	must(0, os.WriteFile(filepath.Join(n.DataDir, cluster.FoundingMarker), []byte(c.FoundingText(self)), 0o600))
-	must(0, directory.WriteFirst(dir, self, c.Genesis.Ledger(n.restore.Build), storage.Checkpoint{}))
+	must(0, directory.First{Opens: opens.Unix()}.Write(dir, self, c.Genesis.Ledger(n.restore.Build)))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	err = n.foundIfNew(ctx, dir)

@@ -8,13 +8,12 @@ type Restore struct {
 	Build string `json:"build"`
 	// Version is that of the first map, and the generation of every node that was founded with it.
 	Version uint64 `json:"version"`
-	// Time is the Unix second at which its coordinators' time began. It is zero if an earlier release built it.
-	Time int64 `json:"time,omitzero" level:"2"`
-	// Opens is the Unix second that a host's own clock must reach before it founds a coordinator. It is Time, less any lead that wrong clocks gave the old cluster.
-	Opens int64 `json:"opens,omitzero" level:"2"`
-	// Lost has the expiry of every payment that may have been lost. It is empty if none was.
+	// Lost has the expiry of every payment that may have been lost. It is empty if none was, and ends at [Restore.Time] either way.
 	Lost Span `json:"lost,omitzero"`
 }
+
+// Time returns the Unix second at which the restored coordinators' time began. It is zero if an earlier release built them, and lost nothing.
+func (r Restore) Time() int64 { return r.Lost.Before }
 
 // A Span is the Unix times from From up to, but not including, Before.
 type Span struct {

@@ -124,6 +124,9 @@ func (f *Follower) TakeClosed() (closed []*Part) {
 // Unclosed returns the rest, for when the log has ended.
 func (f *Follower) Unclosed() []*Part { return f.open }
 
+// Level returns the highest that the log has reached.
+func (f *Follower) Level() release.Level { return f.record.Level() }
+
 // Horizons returns each coordinator's.
 func (f *Follower) Horizons() []protocol.Horizon {
 	horizons := make([]protocol.Horizon, len(f.groups))
@@ -144,15 +147,15 @@ func (f *Follower) OwnedThroughout() []bool {
 
 // Restored returns the first checkpoint of a shard, given that of its coins. The table's move
 // must not be zero, since a checkpoint leaves out the ranges that have never moved.
-func Restored(cfg Config, owners protocol.Owners, coins storage.Checkpoint) storage.Checkpoint {
+func Restored(cfg Config, level release.Level, owners protocol.Owners, coins storage.Checkpoint) storage.Checkpoint {
 	s := empty(cfg)
 	for r, owner := range owners.Shards {
 		s.ranges.places[r] = protocol.Forward{Range: uint16(r), Shard: owner, Move: owners.Move}
 	}
-	if err := s.record.Begin(witness.Request{Level: release.Newest}); err != nil || owners.Move == 0 {
-		panic("shard: a restored shard needs the newest level, and a move for its ranges")
+	if err := s.record.Begin(witness.Request{Level: level}); err != nil || owners.Move == 0 {
+		panic("shard: a restored shard needs a move for its ranges")
 	}
-	return statemachine.Wrap(coins, release.Newest, s.record.Marshal(s.code))
+	return statemachine.Wrap(coins, level, s.record.Marshal(s.code))
 }
 
 // EntryOf returns a log entry with one coordinator's orders, so that a restore can be tested and timed without a cluster.

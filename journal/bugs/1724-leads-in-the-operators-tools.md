@@ -18,7 +18,7 @@ The first costs a command that reaches only one or two followers its answer.
 ## No faults
 
 - In a cluster of two releases, the alerts go by a replica of the map that lists its groups. `deploy/alerts_test.yml` now has that case.
-- Hosts of 1bac1a95 refuse a restore's bundles. They could not run its checkpoints, which are of the newest level. The manual now says so.
+- Hosts of 1bac1a95 refuse a restore's bundles. They would not wait for its time ([2140](2140-restore-finalises-an-upgrade.md)). The manual now says so.
 - K73: a coin of a key version that the restored cluster lacks gets "try again". PR6 demands that of every version not in use, and `coin-key add` and `activate` end it.
 
 ## Left

@@ -9,7 +9,6 @@ import (
 	"kestrel.example/kestrel/internal/lab/workload"
 	restoring "kestrel.example/kestrel/internal/ops/restore"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/validator/audit"
 	"kestrel.example/kestrel/internal/validator/dispatch"
@@ -25,7 +24,7 @@ func (d *disaster) foundAgain(ledger *restoring.Ledger) *run {
 	for len(t.Coordinators) < ledger.Homes() {
 		t.Coordinators = append(t.Coordinators, uint16(len(t.Coordinators)))
 	}
-	t.Goal, t.Level = protocol.Goal{Number: 1 << 40, Shards: t.Shards, Coordinators: len(t.Coordinators)}, release.Newest
+	t.Goal, t.Level = protocol.Goal{Number: 1 << 40, Shards: t.Shards, Coordinators: len(t.Coordinators)}, ledger.Report.Level
 	t.Restores = []protocol.Restore{{Lost: ledger.Report.Span}}
 	r := newRun(d.result.Seed, d.Options)
 	r.plan, r.genesis, r.result.Paths = d.plan, d.genesis, d.result.Paths

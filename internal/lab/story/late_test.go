@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/coordinator"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/money"
 )
 
@@ -109,7 +110,7 @@ func TestARestoreGivesAnOutcomeToAPaymentWhoseBucketTheBaseHasSealed(t *testing.
 	if f.Outcome(mint.Ref) != protocol.Confirmed || f.Supply().Minted.Lo != 70 {
 		t.Fatalf("its outcome is %d, and the supply %+v", f.Outcome(mint.Ref), f.Supply())
 	}
-	cp, err := f.Finish(coordinator.Start{Time: s.agreed, Goal: layout.Topology().Goal, Owners: layout.Owners()}, a.disk)
+	cp, err := f.Finish(coordinator.Start{Time: s.agreed, Goal: layout.Topology().Goal, Owners: layout.Owners(), Level: release.Newest}, a.disk)
 	s.must(err)
 	restored := &leader{stage: s}
 	restored.Coordinator, err = coordinator.Open(a.disk, cp, a.Config)

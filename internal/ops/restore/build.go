@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -22,7 +23,8 @@ import (
 )
 
 const (
-	buildFormat = 1
+	// buildFormat 2 has [build.Opens]. An earlier release must not fetch such a build, since its bundles would not wait.
+	buildFormat = 2
 	// epochSpread is from how many epochs a build draws its own. Two that know nothing of each other then hardly share one, so the later shuts out the earlier's validators.
 	epochSpread = 1000
 )
@@ -31,6 +33,7 @@ const (
 type build struct {
 	Format  int                            `json:"format"`
 	At      time.Time                      `json:"at"`
+	Opens   int64                          `json:"opens"` // see [Report.Opens]; zero in format 1
 	Version uint64                         `json:"version"`
 	Number  uint64                         `json:"number"` // of its objects
 	Groups  map[backup.Group][]backup.File `json:"groups"`
@@ -68,7 +71,7 @@ func (d *Desk) readBuild(ctx context.Context, wanted func(listing) bool) (*build
 			return nil, fmt.Errorf("build %s cannot be read (%w): name the store that it was built with", l.Build, err)
 		}
 		b := new(build)
-		if json.Unmarshal(text, b) != nil || b.Format != buildFormat {
+		if json.Unmarshal(text, b) != nil || b.Format < 1 || b.Format > buildFormat {
 			return nil, fmt.Errorf("build %s has an %w: run the release that made it", l.Build, wire.ErrVersion)
 		}
 		return b, nil
@@ -137,6 +140,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.addHomes(first, ledger.Homes()); err != nil {
 		return Built{}, err
 	}
+	b.Opens, first.Topology.Level = p.Opens, p.Level
 	first.Topology.Stamped = first.Topology.Stamped || ledger.NeedsStamps()
 	if b.Groups, err = d.upload(ctx, ledger, &first.Topology, uploads); err != nil {
 		return Built{}, err
@@ -145,7 +149,8 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 		return Built{}, errors.New("the backup has stored more of the logs meanwhile, so part of the old cluster still runs: stop it, and retire its nodes")
 	}
 	l := listing{Build: fmt.Sprintf("%x", sha256.Sum256(encode(b))), Replaces: p.supersedes(), Version: b.Version}
-	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Time: p.LogTime, Opens: p.Opens, Lost: p.Span})
+	lost := cmp.Or(p.Span, protocol.Span{From: p.LogTime, Before: p.LogTime})
+	first.Topology.Restores = append(first.Topology.Restores, protocol.Restore{Build: l.Build, Version: b.Version, Lost: lost})
 	if err := errors.Join(first.Check(), keys.SignFirst(d.Cluster, first)); err != nil {
 		return Built{}, err
 	}

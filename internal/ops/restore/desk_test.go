@@ -133,7 +133,7 @@ func TestTrapB3OnlyOneBuildOfALedgerIsEverFetched(t *testing.T) {
 	data := storage.OpenReadOnly(bundle.DataDir(shardA))
 	defer data.Close()
 	must(directory.ReadFirst(data, shardA, bundle.Genesis.Ledger(second.Build)))
-	wantError[storage.Checkpoint](t, "another build")(directory.ReadFirst(data, shardA, bundle.Genesis.Ledger(first.Build)))
+	wantError[directory.First](t, "another build")(directory.ReadFirst(data, shardA, bundle.Genesis.Ledger(first.Build)))
 	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, allDestroyed, wholeSupply))
 
 	// The restored cluster is lost before it has a backup. What it settled comes back by claims.

@@ -51,6 +51,8 @@ type Fetched struct {
 	// Kept says that the bundle had it already, and Empty that its checkpoint has been fetched before, so it will copy its peers' state.
 	Kept  bool `json:"kept,omitempty"`
 	Empty bool `json:"empty,omitempty"`
+	// Opens is the [Report.Opens] of its build.
+	Opens int64 `json:"-"`
 
 	draft *cluster.Cluster
 	token []byte
@@ -134,7 +136,7 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 func (f *fetching) startDrafts(ctx context.Context) (nodes []*Fetched, err error) {
 	c, drafts := f.Cluster, map[string]*cluster.Cluster{}
 	for _, node := range c.AllNodes() {
-		n := &Fetched{Node: node, Host: c.Endpoint(node).Host}
+		n := &Fetched{Node: node, Host: c.Endpoint(node).Host, Opens: f.Opens}
 		if f.Host != "" && f.Host != n.Host {
 			continue
 		}
@@ -230,7 +232,7 @@ func (f *fetching) copyCheckpoint(ctx context.Context, n *Fetched, files []backu
 		}
 		f.copied.Add(file.Size)
 	}
-	return cmp.Or(volumes.Sync(), directory.WriteFirst(data, n.Node, f.Cluster.Genesis.Ledger(f.name), cp))
+	return cmp.Or(volumes.Sync(), directory.First{Checkpoint: cp, Opens: f.Opens}.Write(data, n.Node, f.Cluster.Genesis.Ledger(f.name)))
 }
 
 // finish gives a node its credential, and moves it into the bundle.

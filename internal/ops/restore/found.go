@@ -26,7 +26,7 @@ func (w *Ledger) NeedsStamps() bool {
 // Found writes the first checkpoint of each group of a topology, which must have all the homes. The ranges are spread afresh over its shards.
 func (w *Ledger) Found(t *protocol.Topology) (map[backup.Group]storage.Checkpoint, error) {
 	layout := w.Machines.Layout
-	start := coordinator.Start{Time: w.Report.LogTime, Goal: t.Goal, NeedsStamps: t.Stamped}
+	start := coordinator.Start{Time: w.Report.LogTime, Goal: t.Goal, NeedsStamps: t.Stamped, Level: max(t.Level, w.Report.Level)}
 	start.Owners = protocol.Owners{Move: 1, Goal: t.Goal.Number, Shards: make([]uint16, layout.Ranges())}
 	for r := range start.Owners.Shards {
 		start.Owners.Shards[r] = t.Goal.Shards[r%len(t.Goal.Shards)]
@@ -55,7 +55,7 @@ func (w *Ledger) Found(t *protocol.Topology) (map[backup.Group]storage.Checkpoin
 		out := w.Out(group)
 		write(group, func() (storage.Checkpoint, error) {
 			coins, err := coinset.Create(out, coinset.Options{PartBits: layout.PartBits}, w.coinsOf(number, start.Owners))
-			return shard.Restored(w.Machines.Shard(number), start.Owners, coins), err
+			return shard.Restored(w.Machines.Shard(number), start.Level, start.Owners, coins), err
 		})
 	}
 	for _, h := range w.homes {

@@ -19,6 +19,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/shard"
 	"kestrel.example/kestrel/money"
@@ -36,7 +37,8 @@ type Input struct {
 	Audit uint64
 	// Opened is then the [Report.Opens] of that build, if it has one.
 	Opened int64
-	Logs   []*Log // coordinators first, and then by number
+	Level  release.Level // by the maps, which may be behind the logs
+	Logs   []*Log        // coordinators first, and then by number
 	Claims []ClaimFile
 	// Chosen are the claims that beat their rivals, and the claimed orders that the issuer's books have.
 	Chosen []money.ID
@@ -80,6 +82,7 @@ func NewLedger(in Input) *Ledger {
 	}
 	w.redoer = redoer{coins: table.New[protocol.Hash](w.tableOptions()), counted: map[protocol.Tag]bool{}, waiting: map[protocol.Hash][]*payment{}, redone: w.confirm}
 	w.closeLater(w.coins.Close)
+	w.noteLevel(max(in.Level, release.Stamps))
 	if w.Out == nil {
 		w.Out = func(backup.Group) storage.FS { return new(storage.ReadOnlyDir) }
 	}
@@ -90,6 +93,12 @@ func (w *Ledger) closeLater(free func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.closers = append(w.closers, free)
+}
+
+func (w *Ledger) noteLevel(level release.Level) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.Report.Level = max(w.Report.Level, level)
 }
 
 // Close frees the coins and the outcomes.
@@ -152,6 +161,9 @@ func (w *Ledger) Work(ctx context.Context) error {
 	}
 	w.redoClaims(claims)
 	for _, h := range w.homes {
+		if w.Report.Level < release.Guards { // so only claims have tails
+			h.next.outcomes.DropTails()
+		}
 		h.Add(&h.next.outcomes)
 	}
 	w.describe(claims)

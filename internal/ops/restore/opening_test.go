@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // later runs something by a clock that is ahead.
@@ -21,8 +24,11 @@ func (d *desk) later(by time.Duration, run func(context.Context)) {
 func TestARestoredClusterOpensWithNoLead(t *testing.T) {
 	d := newDesk(t).base()
 	first := must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
-	if r := must(d.fetch("bundle")[0].Bundle.RestoreOf(shardA)); r.Opens != first.LogTime {
-		t.Errorf("the time starts at %d, and the bundle says %+v", first.LogTime, r)
+	bundle, coordinatorA := d.fetch("bundle")[0].Bundle, protocol.Node{Role: protocol.Coordinator}
+	data := storage.OpenReadOnly(bundle.DataDir(coordinatorA))
+	defer data.Close()
+	if r := must(directory.ReadFirst(data, coordinatorA, bundle.Genesis.Ledger(first.Build))); r.Opens != first.LogTime {
+		t.Errorf("the time starts at %d, and the bundle says %d", first.LogTime, r.Opens)
 	}
 	again := allDestroyed
 	again.FromBuild = first.Build
@@ -48,7 +54,7 @@ func TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch(t *testing.T) {
 	wantError[restore.Built](t, "add --now")(d.afresh().Build(ctx, instead, terms))
 	terms.Now = time.Now()
 	second := must(d.afresh().Build(ctx, instead, terms))
-	if all := d.fetch("bundle")[0].Bundle.Map().Topology.Restores; len(all) != 1 || time.Until(time.Unix(all[0].Time, 0)) > time.Hour {
+	if all := d.fetch("bundle")[0].Bundle.Map().Topology.Restores; len(all) != 1 || time.Until(time.Unix(all[0].Time(), 0)) > time.Hour {
 		t.Errorf("the restores are %+v", all)
 	}
 	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, instead, terms))

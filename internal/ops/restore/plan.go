@@ -166,7 +166,7 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 			return fmt.Errorf("that build is dated %s, and this machine's clock says only %s. Set it right. If it is right, give --instead-of in the place of --from-build, as docs/restore.md says",
 				instant(b.At.Unix()), instant(p.input.Now.Unix()))
 		}
-		p.source, p.replaces, signed = b.asSource(p.Store), p.FromBuild, b.Map
+		p.source, p.replaces, signed, p.input.Opened = b.asSource(p.Store), p.FromBuild, b.Map, b.Opens
 	} else {
 		if p.source, err = p.Store.OpenSource(ctx, p.Options.Base, p.EndBefore); err != nil {
 			return err
@@ -182,9 +182,6 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 	// A retired authority may have been stolen. It counts only if the stored map is from before its successor was in use.
 	if _, earlier := p.presentNotary().DecodeCopy(signed, nil); earlier != nil {
 		p.signers = p.signers.WithRetired()
-	}
-	if err == nil && p.FromBuild != "" {
-		p.input.Opened = p.newest.Topology.LastRestore().Opens
 	}
 	return err
 }
@@ -209,7 +206,7 @@ func (p *planning) checkInsteadOf(ctx context.Context) error {
 	switch {
 	case before.LastRestore().Build != p.replaces:
 		return fmt.Errorf("build %s is of another ledger: give the flags that it was built with", p.InsteadOf)
-	case !b.isAhead() || first.Topology.LastRestore().Opens == 0:
+	case !b.isAhead() || b.Opens == 0:
 		return fmt.Errorf("build %s, of %s, may have settled payments, so no other can take its place: restore from its own backup, or with --from-build", p.InsteadOf, instant(b.At.Unix()))
 	}
 	return nil
@@ -362,6 +359,7 @@ func (p *planning) openClaims(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.input.Level = joined.Topology.Level
 	var checked atomic.Int64
 	defer p.showProgress(ctx, func() string {
 		return fmt.Sprintf("checked the signatures of %d of %d files of claims", checked.Load(), len(paths))

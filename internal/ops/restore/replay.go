@@ -130,6 +130,7 @@ func (w *Ledger) replayHome(ctx context.Context, h *home, out chan<- homeNews) (
 	if awaitsAudit {
 		return fmt.Errorf("it has no audit %d: the validator that named that is faulty or stolen", w.Audit)
 	}
+	w.noteLevel(f.Level())
 	h.end.time, h.end.needsStamps, h.end.between = f.LogTime(), f.NeedsStamps(), f.BetweenAttempts()
 	return send(ctx, out, homeNews{batches: f.Unfinished(), time: f.LogTime(), handovers: f.Handovers()})
 }
@@ -173,6 +174,7 @@ func (w *Ledger) replayShard(ctx context.Context, log *Log, out chan<- shardNews
 	if err := w.play(log, f, &f.Doubts, tell); err != nil {
 		return nil, err
 	}
+	w.noteLevel(f.Level())
 	return f.OwnedThroughout(), send(ctx, out, shardNews{parts: f.Unclosed()})
 }
 

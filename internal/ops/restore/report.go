@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/money"
 )
 
@@ -30,6 +31,8 @@ type Report struct {
 	LogTime int64         `json:"log_time"` // that the new cluster starts at
 	// Opens is when it may start, by the hosts' clocks.
 	Opens int64 `json:"opens"`
+	// Level is the new cluster's: the highest that any of the old one's maps or logs had reached.
+	Level release.Level `json:"level"`
 	// ClaimsSince is the Unix time from which claims are needed, if Span is not empty.
 	ClaimsSince int64 `json:"claims_since"`
 

@@ -110,5 +110,5 @@ func (c *Clock) Step(logTime int64, t *protocol.Topology, send func(protocol.Nod
 // RestoredLead returns by how many seconds restores may have put log time ahead, and the Unix time by which the hosts' clocks have caught up.
 func RestoredLead(t *protocol.Topology, windowSeconds int64) (most, until int64) {
 	most = int64(len(t.Restores)+1) * windowSeconds
-	return most, t.LastRestore().Time + most*timing.CatchUpFactor
+	return most, t.LastRestore().Time() + most*timing.CatchUpFactor
 }

@@ -14,38 +14,54 @@ import (
 // FirstName is a file in the unused directory of a restored replica. It describes the checkpoint that the replica is to be founded with.
 const FirstName = "first-checkpoint"
 
-// WriteFirst writes that file, once the checkpoint's blobs are in the directory.
-func WriteFirst(dir storage.FS, self protocol.Node, genesis [32]byte, cp storage.Checkpoint) error {
-	body := wire.Marshal(nil, codeFirst(&cp))
+// opensVersion is the first of that file to have [First.Opens].
+const opensVersion = 2
+
+// A First is what that file holds. The file is gone once the replica is founded, so its format needs no level.
+type First struct {
+	storage.Checkpoint
+	// Opens is the Unix second that a coordinator's host must reach before it founds the replica. Releases that would not wait cannot read it.
+	Opens int64
+}
+
+// Write writes that file, once the checkpoint's blobs are in the directory.
+func (f First) Write(dir storage.FS, self protocol.Node, genesis [32]byte) error {
+	body := wire.Marshal(nil, f.code(opensVersion))
 	if err := storage.WriteFile(dir, FirstName, sumOfFirst(self, genesis, body), body); err != nil {
 		return err
 	}
 	return dir.Sync()
 }
 
-// ReadFirst is the inverse of [WriteFirst]. It refuses the file of another replica or of another build.
-func ReadFirst(dir storage.FS, self protocol.Node, genesis [32]byte) (cp storage.Checkpoint, _ error) {
+// ReadFirst is the inverse of [First.Write]. It refuses the file of another replica or of another build.
+func ReadFirst(dir storage.FS, self protocol.Node, genesis [32]byte) (f First, _ error) {
 	file, err := dir.Open(FirstName)
 	if err != nil {
-		return cp, fmt.Errorf("%w: copy the whole of the bundle that `kestrel restore fetch` wrote", err)
+		return f, fmt.Errorf("%w: copy the whole of the bundle that `kestrel restore fetch` wrote", err)
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	if err != nil {
-		return cp, err
+		return f, err
 	}
 	if len(text) < sha256.Size || string(text[:sha256.Size]) != string(sumOfFirst(self, genesis, text[sha256.Size:])) {
-		return cp, fmt.Errorf("the file %q is damaged, or is of another replica or another build: copy this replica's bundle again", FirstName)
+		return f, fmt.Errorf("the file %q is damaged, or is of another replica or another build: copy this replica's bundle again", FirstName)
 	}
-	err = wire.Unmarshal(text[sha256.Size:], codeFirst(&cp))
-	return cp, err
+	body, version := text[sha256.Size:], uint8(opensVersion)
+	if len(body) > 0 && body[0] == 1 {
+		version = 1
+	}
+	err = wire.Unmarshal(body, f.code(version))
+	return f, err
 }
 
-func codeFirst(cp *storage.Checkpoint) func(*wire.Codec) {
+func (f *First) code(version uint8) func(*wire.Codec) {
 	return func(c *wire.Codec) {
-		c.Version(1)
-		c.Bytes(&cp.Head)
-		storage.CodeBlobs(c, &cp.Blobs)
+		c.Version(version)
+		c.Bytes(&f.Head)
+		if storage.CodeBlobs(c, &f.Blobs); version >= opensVersion {
+			wire.Number(c, &f.Opens)
+		}
 	}
 }
 

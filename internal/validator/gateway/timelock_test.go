@@ -13,7 +13,8 @@ import (
 func TestNoTimeLockOpensEarlyAfterARestore(t *testing.T) {
 	r := newRig(t)
 	r.changeMap(func(m *clustermap.Map) error {
-		m.Topology.Restores = []protocol.Restore{{Build: "1", Version: m.Version, Time: time.Now().Unix() + r.cluster.Genesis.AdmissionWindowSeconds}}
+		began := time.Now().Unix() + r.cluster.Genesis.AdmissionWindowSeconds
+		m.Topology.Restores = []protocol.Restore{{Build: "1", Version: m.Version, Lost: protocol.Span{From: began, Before: began}}}
 		return nil
 	})
 	key, window := money.GenerateKey(), r.cluster.Genesis.AdmissionWindowSeconds
