@@ -32,7 +32,7 @@ type Report struct {
 	// Opens is when it may start, by the hosts' clocks.
 	Opens int64 `json:"opens"`
 	// Level is the new cluster's: the highest that any of the old one's maps or logs had reached.
-	Level release.Level `json:"level"`
+	Level release.Level `json:"cluster_level"`
 	// ClaimsSince is the Unix time from which claims are needed, if Span is not empty.
 	ClaimsSince int64 `json:"claims_since"`
 
