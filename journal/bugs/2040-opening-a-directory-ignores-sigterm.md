@@ -29,3 +29,7 @@ None of 1,434 starts with limits of 8 to 27 hung. The first test now prints the 
 ## Cost
 
 A node that is stopped while it loads a large state no longer finishes that first, if it takes over 20 s. It then exits with 1.
+
+## Second reading
+
+Each of the four real commands was hung in a read, and ended 20 s after SIGTERM. The changes to `sleep.For`, to the pacing of handshakes and to `dial` were only read. Nothing was found.

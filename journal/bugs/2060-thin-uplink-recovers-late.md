@@ -36,3 +36,8 @@ For 15 s after its link was full, a payment may wait 15 ms longer to be sent, an
 ## Tests
 
 That test, which is unchanged, `TestABacklogCrossesAFullLinkInFewMessages` and `TestABacklogThatIsNoLongerRefusedGoesOldestFirst`.
+
+## Second reading
+
+It was only read. No payment can starve, since the new order is by age, and any payment under two seconds old brings back the newest ones' quarter.
+One suspicion is untested: if a late backlog outlasts its deadlines while answers take over a second, every retry may be answered too late, where a quarter was not.
