@@ -103,12 +103,12 @@ func TestTwoBusyCopiesDoNotBothPayAKey(t *testing.T) {
 	})
 }
 
-// Bug 2000. The older copy's mark has the number that the store had saved for its own, and so the same bytes.
-func TestAMarkThatWasNeverSentHidesNoOtherCopys(t *testing.T) {
+// Bug 2000. A payment waits for only the first of two marks, whose number the other copy has saved for its own.
+func TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden(t *testing.T) {
 	forEachTill(t, "dies", func(t *testing.T, l *upgraded, w testWallet, sell till) {
-		old := w.snapshot(t)
-		returning := interrupt(t, l, w, true, func() error { return sell(w, wages) })
-		check(sell(old(), wallet.WithKey("another till")))
-		wantErrorIs(t, sell(returning(), wages), wallet.ErrDoubtful)
+		w.receiveAll(t, l.ledger, l.give(w.Address(), 1, 9))
+		old := w.snapshot(t)()
+		returning := interrupt(t, l, w, true, func() error { return sell(w, wallet.WithKey("till")) })
+		wantPaidOnce(t, l.ledger, l, old, returning)
 	})
 }
