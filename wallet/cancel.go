@@ -68,7 +68,7 @@ func hasLapsed(r api.Reason) bool {
 	return r == api.Reason_REASON_EXPIRED || r == api.Reason_REASON_LOST_IN_RESTORE
 }
 
-// resumeOrCancel is [Wallet.resume], but goes on cancelling an order that its owner has begun to cancel.
+// resumeOrCancel is [Wallet.resume] for [Wallet.Resume], and goes on cancelling an order that its owner has begun to cancel.
 func (w *Wallet) resumeOrCancel(ctx context.Context, c Cluster, ref money.Ref) (Payment, error) {
 	cancelled, err := read(w, func(a account) bool {
 		s, _ := a.payment(ref)
@@ -79,7 +79,7 @@ func (w *Wallet) resumeOrCancel(ctx context.Context, c Cluster, ref money.Ref) (
 	} else if cancelled {
 		return w.Cancel(ctx, c, ref.ID(w.store.genesis.Network))
 	}
-	return w.resume(ctx, c, ref)
+	return w.sendBy(ctx, c, savedAs(ref), w.finishUnasked)
 }
 
 // handOn keeps the coins of a payment that has ended unconfirmed in the balance, as reserved, while its cancellation is pending.

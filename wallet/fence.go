@@ -22,6 +22,7 @@ import (
 //   - After it saves what must not happen twice, and before it reports that, it saves the number of a new mark, and sends the mark.
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
+//     Nor does it once it has idled or a call's look has failed, until another look has succeeded.
 //   - It saves a number only once the mark before has arrived, or has an earlier expiry. So a store that dies has at most one unsent, and
 //     would take another copy's mark of that number for its own. A store that has just been opened, or has idled, therefore sends two.
 //
@@ -71,6 +72,7 @@ type fence struct {
 	lastLine        int64 // the time of the last that the store had as it was opened, or else of its last use, in Unix seconds
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
+	unanswered      atomic.Bool                   // a call's look has failed since the last that succeeded
 	looking         atomic.Int32                  // the calls that have begun a look
 	selling         atomic.Int32                  // the sales that wait for a mark; each is counted here before it is in changes
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
@@ -79,6 +81,7 @@ type fence struct {
 	markedAt        atomic.Pointer[time.Time]     // when a twin of a new mark last arrived
 	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
 	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
+	lookedAt        atomic.Pointer[time.Time]     // when a look last ended, with all that it found saved
 	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
 
 	turn      chan struct{}    // holds a token during a look or a mark; it guards the rest
@@ -95,9 +98,14 @@ func newFence() *fence {
 
 func (f *fence) hasMissedWithin(span time.Duration) bool { return isWithin(span, f.missedAt.Load()) }
 
-// awaitsLook reports whether a call must wait for a look: another call has begun one, or the store has idled. A busy store's marks look all the time.
+// awaitsLook reports whether a call must wait for a look: another call has begun one, one has failed, or the store has idled. A busy store's marks look all the time.
 func (f *fence) awaitsLook() bool {
-	return (f.looking.Load() > 0 || !isWithin(idleAfter, f.answeredAt.Load())) && !f.hasMissedWithin(thoroughInterval)
+	return f.looking.Load() > 0 || f.unanswered.Load() || !isWithin(idleAfter, f.lookedAt.Load())
+}
+
+func (f *fence) noteLook() {
+	f.lookedAt.Store(new(time.Now()))
+	f.unanswered.Store(false)
 }
 
 func isWithin(span time.Duration, at *time.Time) bool { return at != nil && time.Since(*at) < span }
@@ -189,32 +197,62 @@ func (s *Store) IsLookGoingOn() bool {
 	return !s.hasLooked() && isWithin(thoroughInterval, s.fence.answeredAt.Load())
 }
 
-// hasLooked is false while the absence of a row shows nothing.
 func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 
-// lookFirst is for a call that is about to take a row's absence for a fact. Only the store's first look must
-// succeed. Later ones find a copy that runs beside this one, or a machine that was put back with its memory.
+// isAnswered is for a call that has gone on whatever became of its look. While it is false, the absence of a row shows nothing.
+func (s *Store) isAnswered() bool { return s.hasLooked() && !s.fence.unanswered.Load() }
+
+// lookFirst is for a call that is about to take a row's absence for a fact, which it may not do after an error.
+// Looks after the store's first find a copy that runs beside this one, or a machine that was put back with its memory.
 func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
 	f := s.fence
-	if joins := f.awaitsLook(); f.checked.Load() && (joins || len(f.turn) == 0 && f.looks.Allow()) { // a mark that is under way has just looked
-		if !joins {
-			f.looking.Add(1)
-			defer f.looking.Add(-1)
-		}
-		ctx, cancel := briefly(ctx, thoroughPatience)
-		defer cancel()
-		asked := time.Now()
-		err := s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
-			if f.lookEnded.After(asked) { // the call before has looked for both
-				return nil
-			}
-			return s.look(ctx, c)
-		})
-		if err != nil {
-			f.noteMiss(ctx)
-		}
+	if !f.checked.Load() {
+		return s.LookForLaterCopy(ctx, c)
 	}
-	return s.LookForLaterCopy(ctx, c)
+	if !f.awaitsLook() {
+		if len(f.turn) > 0 || !f.looks.Allow() { // the store is busy, and has just looked
+			return nil
+		}
+		f.looking.Add(1)
+		defer f.looking.Add(-1)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, salePatience, errLate)
+	defer cancel()
+	return s.lookAgain(ctx, c)
+}
+
+// lookAgain succeeds once a look has ended, its own or another's.
+func (s *Store) lookAgain(ctx context.Context, c Cluster) error {
+	f, asked := s.fence, time.Now()
+	if err := s.checkNetwork(c); err != nil {
+		return err
+	}
+	if len(f.turn) > 0 && f.hasMissedWithin(thoroughInterval) && s.findsNothing(ctx, c) { // a mark that is failing may keep the turn for long
+		f.noteLook()
+		return nil
+	}
+	err := s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
+		if f.lookEnded.After(asked) && !f.unanswered.Load() { // the call before has looked for both
+			return nil
+		}
+		return s.look(ctx, c)
+	})
+	if err != nil {
+		f.unanswered.Store(true)
+		f.noteMiss(ctx)
+	}
+	return err
+}
+
+// findsNothing is a look that needs no turn, since it saves nothing. It begins at the committed row, as the one in memory may be ahead of what another look has found.
+func (s *Store) findsNothing(ctx context.Context, c Cluster) bool {
+	var row *fenceRow
+	if s.db.View(func(tx *kv.Tx) error { row = fenceRowIn(tx); return nil }) != nil {
+		return false
+	}
+	m := s.marksAt(c)
+	seen, err := m.search(ctx, m.lookFrom(row))
+	return err == nil && seen.isLast && len(seen.expiries) == 0
 }
 
 // lookBeforePaying is [Store.lookFirst] for a payment, which can be saved even in an outage. [Store.maySend] then holds it back.
@@ -245,8 +283,12 @@ func (w *Wallet) lookIf(ctx context.Context, c Cluster, lacksRow func(account) b
 
 // maySend fails for a payment that may be an old copy's second try at a key or a debt.
 func (s *Store) maySend(ctx context.Context, c Cluster, p money.Payment) error {
-	if s.fence.row.Load().Unchecked {
-		if err := s.LookForLaterCopy(ctx, c); err != nil {
+	if s.fence.row.Load().Unchecked && !s.isAnswered() {
+		look := s.LookForLaterCopy
+		if s.hasLooked() {
+			look = s.lookAgain
+		}
+		if err := look(ctx, c); err != nil {
 			return err
 		}
 	}
@@ -274,6 +316,7 @@ func (s *Store) lookAt(ctx context.Context, m marks) error {
 		}
 		if from = seen.next; seen.isLast {
 			s.fence.lookEnded = time.Now()
+			s.fence.noteLook()
 			s.fence.checked.Store(true)
 			return nil
 		}

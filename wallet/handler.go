@@ -276,6 +276,8 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 func (h handler) getListProgress(ctx context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
 	if err := h.store.LookForLaterCopy(ctx, h.cluster); err != nil {
 		return nil, maybePaid(err)
+	} else if err := w.lookIf(ctx, h.cluster, callerKey{Name: normalName(in.Key)}.isNew); err != nil {
+		return nil, err
 	}
 	paid, err := w.ListProgress(in.Key)
 	return &walletapi.GetListProgressResponse{Confirmed: int64(paid)}, err
@@ -412,6 +414,8 @@ func (h handler) maintain(ctx context.Context, w *Wallet, in *walletapi.Maintain
 		}
 	case "check-all":
 		err = h.store.CheckAll(ctx, h.cluster)
+	case "marks":
+		err = h.store.SendOwedMarks(ctx, h.cluster)
 	case "accept-all":
 		err = h.store.AcceptAll()
 	default:

@@ -249,7 +249,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		if err := a.mayPay(); err != nil {
 			return saved{}, err
 		}
-		knownUnpaid = knownUnpaid || w.store.hasLooked()
+		knownUnpaid = knownUnpaid || w.store.isAnswered()
 		if err = a.checkKeyIsNew(c.Info(), key, o.keyMade); err == nil && d != nil {
 			err = d.checkUnpaid(a, c) // neither vouches for the other: a request that is made again has a new date
 		}

@@ -266,7 +266,7 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	})
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
-	} else if err != nil && (!run.knownNew || !w.store.hasLooked() || errors.Is(err, errStopped)) {
+	} else if err != nil && (!run.knownNew || !w.store.isAnswered() || errors.Is(err, errStopped)) {
 		return results, w.noteDoubted(c, key, maybePaid(err))
 	} else if err != nil {
 		return nil, err

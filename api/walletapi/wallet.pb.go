@@ -3160,7 +3160,7 @@ func (x *ListOrdersResponse) GetOrders() []*OrderRecord {
 type MaintainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	// One of resume, merge, check, accept, check-all, accept-all, free and hold.
+	// One of resume, merge, check, accept, check-all, accept-all, marks, free and hold.
 	Job string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	// The file of the redeem whose coins are to be freed, or held again.
 	Order         string `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
