@@ -2,8 +2,11 @@ package wallet_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -149,4 +152,23 @@ func TestAnOrderThatWaitsForAnotherIssuerLeavesNoMoreMarks(t *testing.T) {
 	if len(l.outcomes) > sent {
 		t.Errorf("they took %d payments", len(l.outcomes)-sent)
 	}
+}
+
+func TestAServedStoreSaysThatTheClusterHasNotBeenToldOfARevocation(t *testing.T) {
+	l := newLedger()
+	path := filepath.Join(must(os.MkdirTemp("", "w")), "w") // short enough for a socket
+	t.Cleanup(func() { os.RemoveAll(filepath.Dir(path)) })
+	w := adopt(t, path, must(wallet.Create(path, wallet.NewPhrase(), network, issuer, wallet.Options{Mirror: path + ".mirror"})))
+	must(w.store.Grant(wallet.Caller{Name: "till", Role: "pay", CallsPerSecond: 1}))
+	var serving sync.WaitGroup
+	serving.Go(func() { check(w.store.Serve(t.Context(), ledgerAway{l})) })
+	t.Cleanup(serving.Wait)
+	for errors.Is(errorOf(wallet.Connect(path, "")), wallet.ErrNotServed) {
+		time.Sleep(time.Millisecond)
+	}
+	remote := must(wallet.Connect(path, ""))
+	check(remote.Revoke("till"))
+	wantError(t, remote.SendOwedMarks(t.Context()), "try again")
+	check(w.store.SendOwedMarks(t.Context(), l))
+	check(remote.SendOwedMarks(t.Context()))
 }
