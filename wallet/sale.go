@@ -19,7 +19,8 @@ func (w *Wallet) RefundSale(ctx context.Context, c Cluster, reference string, am
 	if amount == 0 {
 		amount = sale.Amount
 	}
-	return w.payOnce(ctx, c, terms{Kind: money.Transfer, To: to, Amount: amount, Sale: reference}, math.MaxInt64, saleDebt{sale.To, amount}, options)
+	t := terms{Kind: money.Transfer, To: to, Amount: amount, Sale: reference}
+	return w.payOnce(ctx, c, t, math.MaxInt64, w.checkRefund(ctx, c, saleDebt{sale.To, amount}, t, options), options)
 }
 
 // A saleDebt is the [debt] for one refund of a sale. It is never a repeat by itself.
@@ -29,6 +30,11 @@ type saleDebt struct {
 }
 
 func (saleDebt) latest(account) (saved, terms, bool) { return saved{}, terms{}, false }
+
+func (d saleDebt) paidIn(a account) (money.ID, Request) {
+	sale, _ := a.request(d.request)
+	return sale.PaidBy, sale
+}
 
 func (d saleDebt) checkUnpaid(a account, c Cluster) error {
 	sale, _ := a.request(d.request)
