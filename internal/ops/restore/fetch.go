@@ -96,7 +96,7 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 	}
 	first, err := d.presentNotary().DecodeCopy(f.Map, nil) // as the nodes will
 	if err != nil && fate == fetched {
-		return "", nil, fmt.Errorf("no node could read the build's map (%w), as after a change of the authority. If the restored cluster runs, bring the host in with `kestrel change replace-site`. "+
+		return "", nil, fmt.Errorf("no node could read the build's map (%w), as after a change of the authority. If the restored cluster runs, bring the host in with `kestrel change move-site`. "+
 			"If not, destroy its bundles and nodes, and build again with --from-build %s", err, f.name)
 	} else if err != nil {
 		return "", nil, fmt.Errorf("no node could read the build's map (%w): if the authority has been replaced since it was built, build again", err)
