@@ -82,3 +82,20 @@ func TestARefundNeedsAnAnswerAboutItsSaleButARepeatDoesNot(t *testing.T) {
 		wantSpendable(t, shop, 200)
 	}
 }
+
+func TestASaleOfAnEarlierReleaseIsRefundedAfterARestoreOnlyIfItStands(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	payer, shop := funded(t, l, 1000), create(t)
+	sellEarlier := func(reference string, amount uint64) {
+		sale := receiptOf(must(payer.PayRequest(ctx, l, must(shop.NewRequest(reference, amount, time.Now().Add(time.Hour))))))
+		must(shop.Take(ctx, l, sale))
+		check(shop.ForgetDigest(sale))
+	}
+	sellEarlier("kept", 100)
+	must(shop.Pay(ctx, l, stranger, 60)) // so its coin is absent too
+	restored := backupOf(l)
+	sellEarlier("lost", 300)
+	wantError(t, errorOf(shop.RefundSale(ctx, restored, "lost", 15, stranger)), "nothing to refund")
+	must(shop.RefundSale(ctx, restored, "kept", 15, stranger))
+	wantSpendable(t, shop, 25)
+}

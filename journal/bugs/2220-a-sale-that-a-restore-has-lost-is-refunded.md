@@ -28,4 +28,4 @@ The answer is about the ledger at the time of the question. A restore can still 
 
 ## Tests
 
-`TestNothingIsRefundedOfAPaymentThatARestoreHasLost` and `TestARefundNeedsAnAnswerAboutItsSaleButARepeatDoesNot` fail without the fix.
+`TestNothingIsRefundedOfAPaymentThatARestoreHasLost`, `TestASaleOfAnEarlierReleaseIsRefundedAfterARestoreOnlyIfItStands` and `TestARefundNeedsAnAnswerAboutItsSaleButARepeatDoesNot` fail without the fix.
