@@ -24,7 +24,7 @@ A new refund takes one more question, and a search of the wallet's coins from th
 
 ## What it does not cover
 
-The answer is about the ledger at the time of the question. A restore can still lose a sale and keep its earlier refund, if the merchant's provider gives claims and the payer's does not, as it can any two payments that share no coin. The same goes for a call that has had its answer and then waits for coins through a whole restore. `recheck` lists the sale in both cases.
+The answer is about the ledger at the time of the question. The outside test, run again, had its three refunds of lost sales refused, and showed one case of what follows. A restore can still lose a sale and keep its earlier refund, if the merchant's provider gives claims and the payer's does not, as it can any two payments that share no coin. The same goes for a call that has had its answer and then waits for coins through a whole restore. `recheck` lists the sale in both cases.
 
 ## Tests
 
