@@ -800,3 +800,4 @@ The readers judged these from the changes, and ran few of them.
 | `TestKilledServiceEndsWithExactBooks` | Its lists' references are gone again (1821). | Accepted: the file is byte for byte that of 1bac1a95. It passed 24 of 24 runs. |
 | `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | The branch that took "try again" for a sale is gone (2001). | Accepted: as strict as at 9b5b5c7c, with the same steps and checks. |
 | `TestAMarkThatWasNeverSentHidesNoOtherCopys` | Now an ordinary test (2000). | Its body is unchanged. |
+| `TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM` | Sends SIGQUIT in place of SIGKILL, prints the log, and also fails if a node needed 20 s (2040). | Stricter: the same limits, and in effect 20 s in place of 25. |

@@ -42,6 +42,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A running old copy learns of a revocation only at its next look, up to a window later.
 - With a window that is no multiple of 4 s, a reservation's longest deadline is under 12,500 windows.
 - A list's call counts as told while its connection is open, though a proxy's client may have gone (1821). `Cancel` by id does not doubt a missing payment (2103).
+- A late backlog goes wholly oldest first (2060). If it outlasts its deadlines while answers take over a second, every retry may be answered too late.
+- A held payment, or one that a validator calls invalid, may be marked again at each `Resume` (2161). `Recheck` relies on the first look alone (2160).
 - One order got 503 for over 90 s under a saturated limit.
 
 ## Fixes that nobody has attacked in their last form

@@ -565,3 +565,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2102](2102-failed-write-reads-as-refused.md) | What is taken as the disk fails reads as refused | mended |
 | [2103](2103-old-copy-denies-signed-payment.md) | An old copy denies a payment that a device has signed | mended |
 | [2104](2104-holder-drops-a-signature.md) | A holder's signature replaces another's | mended |
+| [2140](2140-restore-finalises-an-upgrade.md) | A restore finalises an upgrade | mended |
+| [2160](2160-failed-look-finds-nothing.md) | A running old copy takes a look that failed for one that found nothing | mended |
+| [2161](2161-marks-while-a-payment-waits.md) | A payment that waits for its device leaves marks without end | mended |
+| [2162](2162-served-revoke-drops-its-warning.md) | `wallet revoke` through a service does not say that the cluster was not told | mended |
+| [2220](2220-a-sale-that-a-restore-has-lost-is-refunded.md) | A sale that a restore has lost is refunded | mended |
