@@ -41,6 +41,7 @@ type stream struct {
 	claimed   uint64    // the most that any one replica said it had applied by then
 	goals     []goal    // that the stored log has yet to reach, oldest first
 	removedAt time.Time // when the map was first seen without the group
+	removedIn uint64    // the version of that map
 }
 
 // A goal is how far a log must be stored to lack nothing that was committed by some time.
@@ -81,7 +82,7 @@ func (s *shipper) followGroups(ctx context.Context, m *clustermap.Map) {
 	}
 	for group, st := range s.streams {
 		if !slices.Contains(groups, group) && st.removedAt.IsZero() {
-			st.removedAt = time.Now()
+			st.removedAt, st.removedIn = time.Now(), m.Version
 		}
 	}
 	for group, log := range s.next.Logs {
@@ -296,6 +297,12 @@ func (st *stream) addGoal() {
 	askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
 	// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
 	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1], versions[len(versions)-2]}
+	// A replica takes the map that removes its shard only once it has applied all the shard's work. It then hears
+	// its peers no more, so the rest of what it has saved is never applied.
+	left := slices.DeleteFunc(replicas, func(r replica) bool { return st.removedIn == 0 || r.MapVersion < st.removedIn })
+	if len(left) >= protocol.Majority {
+		g.index = max(applied[len(applied)-2], ascending(left, func(r replica) uint64 { return r.Applied })[protocol.Majority-1])
+	}
 	st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g)
 }
 

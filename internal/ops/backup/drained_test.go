@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+)
+
+// A parting is where a replica stands for good once its shard has been removed. It counts from the entry at which the shard was empty.
+type parting struct {
+	applied, saved int
+	stays          bool // it is not empty, so it does not take the new map
+	silent         bool
+}
+
+type parted struct {
+	*world
+	sites [protocol.Sites]parting
+}
+
+func (p parted) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := p.world.KeepLog(ctx, h, stored)
+	p.set(func() {
+		at, end := p.sites[h.Site], p.lives[Group{h.Role, h.Group}].to
+		if span.MapVersion = p.truth.Version; end.IsZero() {
+			return
+		}
+		empty := int(p.appliedAt(end))
+		if span.Applied, span.Saved = uint64(empty+at.applied), uint64(empty+at.saved); at.stays {
+			span.MapVersion--
+		}
+		if at.silent {
+			err = context.DeadlineExceeded
+		}
+	})
+	return span, err
+}
+
+// Bug 2180.
+func TestADrainedShardLeavesAGapOnlyIfTheStoreLacksSomeOfItsWork(t *testing.T) {
+	away, behind := parting{silent: true}, parting{applied: -1, saved: -1, stays: true}
+	restarted, neverHadCoins := parting{applied: -1, saved: 1, stays: true}, parting{applied: -50, saved: -50}
+	for name, test := range map[string]struct {
+		sites [protocol.Sites]parting
+		gap   bool
+	}{
+		"three saved an entry that none applied":  {[...]parting{{}, {saved: 1}, {saved: 2}, {}, {saved: 1}}, false},
+		"all saved an entry that one applied":     {[...]parting{{saved: 1}, {saved: 1}, {applied: 1, saved: 2}, {saved: 1}, {saved: 1}}, false},
+		"two sites are down":                      {[...]parting{{saved: 1}, {saved: 1}, {saved: 1}, away, away}, false},
+		"two sites lag":                           {[...]parting{{saved: 1}, {saved: 1}, {saved: 1}, behind, behind}, false},
+		"only one that is empty answers":          {[...]parting{{}, behind, behind, away, away}, true},
+		"two are empty since they never had any":  {[...]parting{{}, neverHadCoins, neverHadCoins, away, away}, true},
+		"all have restarted, and applied no more": {[...]parting{restarted, restarted, restarted, restarted, restarted}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				w := parted{newWorld(r), test.sites}
+				added := w.addShard()
+				r.shipFrom(w, time.Hour)
+				time.Sleep(10 * second)
+				base := r.newest().Base
+				w.removeShard(added)
+				if claim := w.watch(6 * second); !test.gap && time.Since(claim) > 5*second {
+					t.Errorf("it claims only the payments up to %s ago", time.Since(claim))
+				}
+				w.watch(2 * admin.LingerTime)
+				source := must(r.reader().OpenSource(t.Context(), base.Number, nil))
+				if strings.Contains(source.Lacks, "shard-1 was removed before") != test.gap {
+					t.Errorf("the store lacks %q", source.Lacks)
+				}
+			})
+		})
+	}
+}
