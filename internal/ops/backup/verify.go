@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -44,25 +45,57 @@ type Replayed struct {
 
 // Verify reads every object that the store should have. It then replays each group from a base to the end of its log, and balances the
 // audit's cut. The base is the newest if its number is zero. It changes nothing, and needs neither the cluster nor its authority.
+// If a pruning takes away what it is reading, it goes over what is left.
 func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
-	v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
+	for checked := (map[Ref]bool{}); ; progress("the store has been pruned meanwhile: checking what is left") {
+		v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: checked, ranges: make([]int, c.Layout().Ranges())}
+		maps.DeleteFunc(checked, func(_ Ref, sound bool) bool { return !sound })
+		v.Objects = len(checked)
+		first, err := r.firstKept(ctx)
+		if err != nil && !isDamage(err) { // checkIndex names damage
+			return v.Verified, err
+		}
+		histories, err := v.read(ctx, c, base)
+		if (err != nil || len(v.Problems) > 0) && r.hasPruned(ctx, first) {
+			continue
+		} else if err != nil {
+			return v.Verified, err
+		}
+		if v.replay(ctx, c, histories); histories == nil || v.Replays || !r.hasPruned(ctx, v.Base.Number) {
+			return v.Verified, context.Cause(ctx)
+		}
+	}
+}
+
+// hasPruned reports whether a sound mark says that a record has been pruned. A pruning writes its mark before it removes anything.
+func (r Reader) hasPruned(ctx context.Context, record uint64) bool {
+	first, err := r.firstKept(ctx)
+	return err == nil && first > record
+}
+
+// read checks every object, and returns what the groups are to be replayed from, if that is whole.
+func (v *verifier) read(ctx context.Context, c *cluster.Cluster, base uint64) ([]*history, error) {
 	records, err := v.checkIndex(ctx)
 	if err == nil {
 		err = v.checkKeys(ctx, c, records[len(records)-1].Setup.Map)
 	}
 	if err != nil {
-		return v.Verified, err
+		return nil, err
 	}
 	histories, err := v.checkBases(ctx, records, base)
 	if err == nil {
 		err = v.checkLastBuild(ctx)
 	}
 	if err != nil {
-		return v.Verified, errors.Join(append(v.Problems, err)...)
+		return nil, errors.Join(append(v.Problems, err)...)
 	}
+	return histories, nil
+}
+
+func (v *verifier) replay(ctx context.Context, c *cluster.Cluster, histories []*history) {
 	v.Minted.Lo, v.Replays = c.Genesis.Minted, histories != nil
 	for _, h := range histories {
-		progress(fmt.Sprint("replaying ", h.group))
+		v.progress(fmt.Sprint("replaying ", h.group))
 		if err := v.replayGroup(ctx, h); err != nil {
 			v.fail(fmt.Errorf("%s cannot be replayed from base %d: %w", h.group, v.Base.Number, err))
 		}
@@ -73,7 +106,6 @@ func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Key
 	if !v.Replays {
 		v.CurrentAt = time.Time{}
 	}
-	return v.Verified, context.Cause(ctx)
 }
 
 type verifier struct {
