@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // lagging is a cluster whose sites c and d are always one entry behind, and can be kept from going beyond some entry.
@@ -113,6 +114,51 @@ func TestAnUnprovenReplicaDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
 		}
 		nodes.unproven.Store(false)
 		time.Sleep(5 * second)
+		r.wantCurrent()
+	})
+}
+
+// cloned is a cluster in which the logs at some sites have a nonce for the replicas at some others.
+type cloned struct {
+	*rig
+	knowing, fenced protocol.SiteSet // under the rig's lock
+}
+
+func (c *cloned) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := c.rig.KeepLog(ctx, h, stored)
+	span.ID, span.Nonces = peers.FoundingID(h.Site), map[peers.ID]uint64{}
+	c.set(func() {
+		for site := range protocol.Site(protocol.Sites) {
+			if c.knowing.Has(h.Site) && c.fenced.Has(site) {
+				span.Nonces[peers.FoundingID(site)] = 7
+			}
+		}
+	})
+	return span, err
+}
+
+// Bug 2182. The backup cannot reach a and b, which may have settled payments with a clone of c. Only d has its nonce.
+func TestAnOriginalThatACloneHasFencedDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		nodes := &cloned{rig: r}
+		r.silent = protocol.SetOf(0, 1)
+		r.shipFrom(nodes, time.Hour)
+		time.Sleep(10 * second)
+		r.wantCurrent()
+
+		r.set(func() { nodes.knowing, nodes.fenced = protocol.SetOf(3), protocol.SetOf(2) })
+		time.Sleep(20 * second)
+		if r.status().BehindMS < 19_000 || time.Since(r.newest().CurrentAt) < 19*second {
+			r.t.Errorf("only two voters have answered for 20 s, and it claims to be %d ms behind", r.status().BehindMS)
+		}
+		r.set(func() { nodes.knowing = protocol.SetOf(2, 3) }) // the nonce is c's own after all
+		time.Sleep(10 * second)
+		r.wantCurrent()
+
+		r.set(func() {
+			r.silent, nodes.knowing, nodes.fenced = protocol.SetOf(0), protocol.SetOf(3), protocol.SetOf(0, 1, 2, 4)
+		}) // d lies
+		time.Sleep(20 * second)
 		r.wantCurrent()
 	})
 }

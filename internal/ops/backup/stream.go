@@ -220,6 +220,9 @@ func (r replica) showsEnd() bool {
 	return !r.Unproven && !r.settledAt.IsZero() && !r.askedAt.Before(r.settledAt)
 }
 
+// end returns the index of the last entry that it has.
+func (r replica) end() uint64 { return max(r.Saved, r.Applied) }
+
 // timeout bounds a small request to a replica that answers.
 func (r replica) timeout() time.Duration { return timing.Stretch(timing.GiveUp, 2, r.took) }
 
@@ -288,15 +291,17 @@ func (st *stream) addGoal() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	replicas := slices.DeleteFunc(slices.Clone(st.replicas[:]), func(r replica) bool { return r.silent() || !r.showsEnd() })
-	if len(replicas) < protocol.Majority { // two alone may be cut off from the rest
+	slices.SortFunc(replicas, func(a, b replica) int { return cmp.Compare(a.end(), b.end()) })
+	third, found := firstMajority(replicas)
+	if !found { // two alone may be cut off from the rest
 		return
 	}
 	applied := ascending(replicas, func(r replica) uint64 { return r.Applied })
-	saved := ascending(replicas, func(r replica) uint64 { return max(r.Saved, r.Applied) })
+	saved := ascending(replicas, replica.end)
 	versions := ascending(replicas, func(r replica) uint64 { return r.MapVersion })
 	askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
 	// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
-	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1], versions[len(versions)-2]}
+	g := goal{askedAt, max(applied[len(applied)-2], saved[third]), applied[len(applied)-1], versions[len(versions)-2]}
 	// A replica takes the map that removes its shard only once it has applied all the shard's work. It then hears
 	// its peers no more, so the rest of what it has saved is never applied.
 	left := slices.DeleteFunc(replicas, func(r replica) bool { return st.removedIn == 0 || r.MapVersion < st.removedIn })
@@ -304,6 +309,20 @@ func (st *stream) addGoal() {
 		g.index = max(applied[len(applied)-2], ascending(left, func(r replica) uint64 { return r.Applied })[protocol.Majority-1])
 	}
 	st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g)
+}
+
+// firstMajority returns the first of some replicas that makes three with two before it, none of which knows another to be fenced.
+// An original may not know that a clone has its vote, but one of any two other voters does. A liar can so exclude only itself.
+func firstMajority(replicas []replica) (third int, found bool) {
+	agree := func(a, b replica) bool { return !a.Fences(b.Span) && !b.Fences(a.Span) }
+	for third, c := range replicas {
+		for second, b := range replicas[:third] {
+			if agree(b, c) && slices.ContainsFunc(replicas[:second], func(a replica) bool { return agree(a, b) && agree(a, c) }) {
+				return third, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // reach notes how far the log is stored. The newest goal may always be a little ahead, and an older one may rest on a lie, or

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -43,7 +44,13 @@ type Span struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// MapVersion is that of the map which the replica's node goes by. The node fills it in, unless it is of an earlier release.
 	MapVersion uint64 `json:"map_version"`
+	// ID is its identity, and Nonces has the index of each identity's last nonce in its log; see package rejoin. No earlier release gives either.
+	ID     peers.ID            `json:"id,omitempty"`
+	Nonces map[peers.ID]uint64 `json:"nonces,omitempty"`
 }
+
+// Fences reports whether this log has a nonce for another replica's identity which that one lacks, as when a clone has taken its place.
+func (s Span) Fences(other Span) bool { return s.Nonces[other.ID] > other.Nonces[other.ID] }
 
 // A borrower is a backup, and what is kept for it. A restart forgets it, so the node asks for the log again in its name.
 type borrower struct {
@@ -105,7 +112,11 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 	}
 	s := l.host.RaftState()
 	_, last := l.log.Bounds()
-	return l.log, Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads, Unproven: s.Unproven}, nil
+	span := Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads, Unproven: s.Unproven, ID: l.cfg.Table.Self, Nonces: map[peers.ID]uint64{}}
+	for _, nonce := range s.Nonces {
+		span.Nonces[nonce.ID] = nonce.At.Index
+	}
+	return l.log, span, nil
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
