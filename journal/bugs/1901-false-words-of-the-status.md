@@ -21,3 +21,7 @@ Such a stamp is now unknown. Its swap is refused as before, with no alarm. A thi
 
 `TestAStampIsNotCalledWrongForLackOfItsTail` failed before. On real processes the finder's case shows the alarm without the fix, and ends healthy with it.
 Two older tests forged swaps that had no tail, and wanted the alarm. The story's swaps now have one, and the other test expects "unknown" of its one swap without.
+
+## Attack
+
+A second reader only read both fixes, and ran their tests. A swap with a dropped tail is still never good, and a changed tail is still wrong. No fault was found, and both changed tests are as strict as before.

@@ -16,8 +16,14 @@ One of any three voters has every committed entry. But the backup asks the hosts
 A site does not show where the log ends while the map says that its replica is swapping. When the backup learns of a swap or a new host, it also takes back what it has concluded since its last map was known to be current.
 We did not ask the replicas who votes, since all three may be too far behind to know. So no message changes, and nodes of 1bac1a95 are covered too.
 
-`TestAHostThatMayHaveLostItsVoteDoesNotShowABackupWhereTheLogEnds` failed before. Both cases now hold on real processes, and so does the control without a move. Nobody has attacked the fix.
+`TestAHostThatMayHaveLostItsVoteDoesNotShowABackupWhereTheLogEnds` failed before. Both cases now hold on real processes, and so does the control without a move.
 
 ## Cost
 
 During a swap a backup needs three of the other four sites, or it says that it is behind. It goes on copying.
+
+## Attack
+
+A second reader went through answers in flight at a swap, a restart of the backup, and a map that is away, and found no fault. The case that first showed it holds on real processes after the later changes.
+The same mistake was there for clones: see [bug 2182](2182-backup-believes-a-fenced-original.md).
+One lead was only read. A swap may be called off after the vote has passed, if the new host does not answer the map. If two sites then miss that map and settle with the new host, the backup counts the old one again.

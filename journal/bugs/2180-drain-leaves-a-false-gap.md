@@ -1,0 +1,24 @@
+# 2180. A plain drain makes a backup declare a false gap
+
+Mended. 2027-01-09. An outside test of the operator's tools found it. It broke BK1, BK2 and BK5.
+
+## How it showed
+
+About one `drain-shard` in six under load stopped the store's time for 20 s. The backup then declared a gap, so no earlier base could be relied on.
+
+## Cause
+
+A removed shard's replicas stop hearing each other when they take the new map. If three had saved an entry that fewer than two had applied, the backup waited for it in vain.
+
+## Fix
+
+A replica takes the map that removes its shard only if it is empty or outvoted. So once three proven replicas go by that map, the log need only be stored as far as all those three, and any two replicas, have applied.
+
+We did not go by what any two have applied, since both may lag or have restarted, and a true gap would be silent. Nor does one replica's word do: it may be empty because it has yet to get any coins.
+Letting removed replicas go on hearing each other would have weakened the transport's rule that only the map admits a peer.
+
+`TestADrainedShardLeavesAGapOnlyIfTheStoreLacksSomeOfItsWork` failed before. It also has three true gaps, which are still declared.
+
+## What is left
+
+If only three replicas answer, and one of them has applied more than the others, the gap is still declared, since no second site can confirm that entry.
