@@ -68,7 +68,8 @@ func TestADrainedShardLeavesAGapOnlyIfTheStoreLacksSomeOfItsWork(t *testing.T) {
 				if claim := w.watch(6 * second); !test.gap && time.Since(claim) > 5*second {
 					t.Errorf("it claims only the payments up to %s ago", time.Since(claim))
 				}
-				w.watch(2 * admin.LingerTime)
+				time.Sleep(2 * admin.LingerTime)
+				w.checkClaims()
 				source := must(r.reader().OpenSource(t.Context(), base.Number, nil))
 				if strings.Contains(source.Lacks, "shard-1 was removed before") != test.gap {
 					t.Errorf("the store lacks %q", source.Lacks)
