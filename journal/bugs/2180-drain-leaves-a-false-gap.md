@@ -19,7 +19,7 @@ Letting removed replicas go on hearing each other would have weakened the transp
 
 `TestADrainedShardLeavesAGapOnlyIfTheStoreLacksSomeOfItsWork` failed before. It also has three true gaps, which are still declared.
 
-On real processes, in 40 drains under load, seven left such entries and none a gap.
+On real processes, in 42 drains under load, seven left such entries and none a gap.
 
 ## What is left
 
