@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,6 +77,11 @@ func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	}
 	sites[0].list.Store(lie)
 	return sites, config
+}
+
+// distrusts reports whether Dial failed for want of a list. It gives the same error, with more, if it has reached no site.
+func distrusts(err error) bool {
+	return errors.Is(err, client.ErrTooFewSites) && !strings.Contains(err.Error(), "no site answered")
 }
 
 // publish has all but the thief list some of the sites.
@@ -165,7 +171,7 @@ func TestAClientDoesNotStartOnARevokedValidatorsWord(t *testing.T) {
 			for _, site := range sites[len(sites)-lost:] {
 				site.server.Close()
 			}
-			if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+			if _, err := client.Dial(t.Context(), config); !distrusts(err) {
 				t.Errorf("with %d sites lost, Dial returned %v", lost, err)
 			}
 		}
@@ -179,7 +185,7 @@ func TestTwoRevokedValidatorsThatAgreeDoNotStartAClient(t *testing.T) {
 		for _, site := range sites[2:] {
 			site.server.Close()
 		}
-		if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+		if _, err := client.Dial(t.Context(), config); !distrusts(err) {
 			t.Errorf("Dial returned %v", err)
 		}
 	})

@@ -51,7 +51,7 @@ func TestARestartedClientRemembersWhoIsRevoked(t *testing.T) {
 		give(sites[0].list.Load(), sites[2])
 		sites[3].server.Close()
 		sites[4].server.Close()
-		if c, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+		if c, err := client.Dial(t.Context(), config); !distrusts(err) {
 			t.Errorf("Dial returned %v", err)
 			c.Close()
 		}

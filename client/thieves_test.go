@@ -68,7 +68,7 @@ func TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators(t *testing.T) {
 				give(lie(sites), sites[:2]...)
 				sites[3].server.Close()
 				sites[4].server.Close()
-				if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+				if _, err := client.Dial(t.Context(), config); !distrusts(err) {
 					t.Errorf("Dial returned %v", err)
 				}
 			})

@@ -54,7 +54,7 @@ func serveCommand() *cobra.Command {
 			return err
 		}
 		defer options.Store.Close()
-		connected, err := provider.connect(cmd.Context())
+		connected, err := provider.connect(dial.Once(cmd.Context())) // while it waited, no other command could use the file
 		if err != nil {
 			return err
 		}
