@@ -21,3 +21,7 @@ With the cluster down, or with certificates that fail the handshake, a program o
 ## Tests
 
 `TestDialWaitsEighteenSecondsForThreeSites` fails without the fix. In the outside test `Dial` now succeeds after 3.3 and 3.7 s.
+
+## Attack
+
+With the cluster down, nine commands were run as real processes. Their exit codes were as documented, and `--timeout`, SIGINT and SIGTERM ended the wait. It found [bug 2201](2201-a-waiting-service-holds-its-file.md), so `wallet serve` now makes one attempt too. Four tests that expect `ErrTooFewSites` would have passed had no site answered at all, and now rule that out.

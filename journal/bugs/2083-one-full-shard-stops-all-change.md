@@ -21,3 +21,7 @@ While a shard is full, the coordinator looks up the owner of such a payment's ha
 ## Tests
 
 `TestAFullShardRefusesOnlyPaymentsThatAddToIt` fails without the fix. In the outside test, 35 of the 60 now settle.
+
+## Attack
+
+On real processes the full shard went on growing: [bug 2200](2200-a-full-shard-keeps-growing.md), which changed the rule for payments with as many outputs as inputs. Mixed releases were only read for: the leader refuses before anything is logged, so no replica applies a log differently.

@@ -1,0 +1,29 @@
+# 2200. A full shard keeps growing with the others
+
+Mended in part. 2027-01-09. An attack on the fix of [bug 2083](2083-one-full-shard-stops-all-change.md) found it on real processes. That fix had caused it. No answer was wrong.
+
+## How it showed
+
+With one of two shards full, honest payments of one coin into two and of two into two took it from 8,022 coins to 8,491. The other went from 7,979 to 8,486. A shard with less memory than the rest would so run out of it.
+
+## Cause
+
+While a shard was full, the cluster's number of coins used to be frozen. Now the other shards grow, and payments with as many outputs as inputs, which were never refused, spread their coins evenly.
+
+## Fix
+
+Those payments too are refused if they add coins to a full shard. Merges are still taken, and so is one coin into one.
+
+## What is left
+
+Merges and payments of one coin into one can still carry coins into a full shard, if they are most of the traffic or a payer aims them. `TestNoPayerGrowsAFullShardBySplittingElsewhere` shows it, and is expected to fail.
+
+The first attempt refused one coin into one as well. It was dropped on reading that a wallet's marks have that shape, so a full shard would stop wallets that only want to merge. Merges must be taken (SE10).
+
+## Cost
+
+Payments of two coins into two can now be told `SHARD_FULL`, and a redeem can have that shape. With one of two shards full, that is about a third of them at first. It nears three quarters once the coins in use have left that shard, as they did in this test.
+
+## Tests
+
+`TestAFullShardRefusesCoinsThatOnlyMoveToIt` fails without the fix. On real processes, the full shard now went from 7,967 coins to 7,906, and the other from 8,034 to 8,624.
