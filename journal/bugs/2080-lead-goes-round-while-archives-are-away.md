@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `TestAnElectionEndsThoughEveryArchiveIsAway` fails without the fix. In the outside test, with all archives missing for 12 s, the longest wait is now 0.5 s.
+
+## Attack
+
+On real processes, with every archive away: leaders were killed, silenced, paused and made to lose large packets, and coordinators were restarted by turns and all at once. Two replicas were also wiped while the other three archives were away. No payment waited over 1.5 s, and the record held. An archive that hangs was not tried.
