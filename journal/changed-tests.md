@@ -801,3 +801,7 @@ The readers judged these from the changes, and ran few of them.
 | `TestAClockThatStepsNeitherEndsTheMarksNorMakesTheStoreStale` | The branch that took "try again" for a sale is gone (2001). | Accepted: as strict as at 9b5b5c7c, with the same steps and checks. |
 | `TestAMarkThatWasNeverSentHidesNoOtherCopys` | Now an ordinary test (2000). | Its body is unchanged. |
 | `TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM` | Sends SIGQUIT in place of SIGKILL, prints the log, and also fails if a node needed 20 s (2040). | Stricter: the same limits, and in effect 20 s in place of 25. |
+| `TestAStampsVerdictDoesNotDependOnItsNeighbours` | Its one swap with no tail, if harmed under a stamp of level 2, must be unknown, and not wrong. The old verdict was bug 1901. | As strict: one exact verdict for each swap, and never a good one for a harmed swap. |
+| `TestTrapD1ASwapThatDoesNotFitItsStampChangesNothingAndSparesItsFrame`, and the stories that use `stamping.stamped` | Their swaps have a tail, as a checker's do. | As strict, with two more forgeries. |
+| `TestDialNamesEverySiteThatRefused`, `TestNoOtherNodePassesForAValidator`, `TestAClientTakesNothingFromAValidatorThatNoOtherSiteVouchesFor` | On the fake clock, since `Dial` now waits 18 s (2081). | As strict, by reading. |
+| `TestAClientDoesNotStartOnARevokedValidatorsWord`, `TestTwoRevokedValidatorsThatAgreeDoNotStartAClient`, `TestARestartedClientRemembersWhoIsRevoked`, `TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators` | The same. | They had become weaker, since their error now also means that no site answered. The reader made them rule that out. |

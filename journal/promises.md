@@ -12,6 +12,8 @@ Two of them paid a key twice, from a running old copy of a wallet. One stopped a
 
 The core's record has about 205,000 confirmed payments from 22 runs, at levels 1 and 2, mostly at 10 to 50 stories a second. Its faults included clocks that were stepped under running nodes, full disks, failed and slow system calls, rot and flipped bits, but no power cut.
 **No checked run lost a confirmed payment, spent a coin twice or changed a final answer.** The checker caught planted faults. Three more runs were stopped early, and not checked.
+The core's check was repeated in six runs after the fixes up to 2083. Five held. The sixth broke no rule of safety, but had waits of up to 74 s and falsely healthy statuses while other tests crowded its cores. It held after fix 2200, on nearly free cores.
+
 About 25 restores lost no claimed confirmation, and separate books agreed with two services over about 3,100 keys.
 
 | verdict | promises |

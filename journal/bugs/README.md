@@ -569,4 +569,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2160](2160-failed-look-finds-nothing.md) | A running old copy takes a look that failed for one that found nothing | mended |
 | [2161](2161-marks-while-a-payment-waits.md) | A payment that waits for its device leaves marks without end | mended |
 | [2162](2162-served-revoke-drops-its-warning.md) | `wallet revoke` through a service does not say that the cluster was not told | mended |
+| [2180](2180-drain-leaves-a-false-gap.md) | A plain drain makes a backup declare a false gap | mended |
+| [2181](2181-verify-beside-prune.md) | Verify calls a store damaged if it is pruned meanwhile | mended |
+| [2182](2182-backup-believes-a-fenced-original.md) | A backup counts an original that a clone has fenced | mended |
+| [2200](2200-a-full-shard-keeps-growing.md) | A full shard keeps growing with the others | mended in part |
+| [2201](2201-a-waiting-service-holds-its-file.md) | A service that waits for the cluster keeps other commands from its file | mended |
 | [2220](2220-a-sale-that-a-restore-has-lost-is-refunded.md) | A sale that a restore has lost is refunded | mended |
