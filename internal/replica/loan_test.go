@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -43,4 +44,24 @@ func TestAnyThreeReplicasTellABackupOfEveryCommittedEntry(t *testing.T) {
 		slices.Sort(saved)
 		g.require(saved[2] >= slices.Max(applied), "they have applied %v, and say that they have saved %v", applied, saved)
 	}
+}
+
+// Bug 2320. The checkpoint of d is older than the swap, so it learns again from its log that c has another identity.
+func TestAReplicaTellsABackupNotToCountItWhileItReplays(t *testing.T) {
+	g := newGroup(t)
+	g.Run(time.Second)
+	g.wipe(g.c)
+	g.awaitHealth(10*time.Second, g.c)
+	g.await(10*time.Second, "the swap", func() bool { return g.d.members().Voters.Has(g.c.id()) })
+	g.Run(100 * time.Millisecond)
+	g.crash(g.d)
+	g.start(g.d)
+	g.d.applyAt = math.MaxInt64 // its machine is slow
+	g.Run(time.Second)
+	span, err := g.d.Lender().KeepLog("backup", 0)
+	g.require(err == nil && !span.Voters.Has(g.c.id()) && span.Unproven, "d answers %+v, %v while it replays", span, err)
+	g.d.host.Do(func() { g.d.applyAt = 0 })
+	g.Run(time.Second)
+	span, err = g.d.Lender().KeepLog("backup", 0)
+	g.require(err == nil && span.Voters.Has(g.c.id()) && !span.Unproven, "d answers %+v, %v", span, err)
 }

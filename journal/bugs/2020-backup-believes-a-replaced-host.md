@@ -27,3 +27,4 @@ During a swap a backup needs three of the other four sites, or it says that it i
 A second reader went through answers in flight at a swap, a restart of the backup, and a map that is away, and found no fault. The case that first showed it holds on real processes after the later changes.
 The same mistake was there for clones: see [bug 2182](2182-backup-believes-a-fenced-original.md).
 One lead was only read. A swap may be called off after the vote has passed, if the new host does not answer the map. If two sites then miss that map and settle with the new host, the backup counts the old one again.
+It later showed on real processes, and is [bug 2320](2320-backup-believes-a-replaced-identity.md).

@@ -24,3 +24,9 @@ On real processes, in 42 drains under load, seven left such entries and none a g
 ## What is left
 
 If only three replicas answer, and one of them has applied more than the others, the gap is still declared, since no second site can confirm that entry.
+
+## Attack
+
+On real processes, two replicas were paused before their shard had coins, and the backup while it worked and was drained. The backup then heard those two, which took the map, and one that had done the work. It declared the gap.
+A replica that is empty only because it replays, or that has been fenced, counted among the three: see [bug 2320](2320-backup-believes-a-replaced-identity.md).
+The case of an outvoted replica was only read. It goes on applying, so it would have to lag far behind its own log as well.

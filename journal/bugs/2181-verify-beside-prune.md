@@ -8,3 +8,5 @@ Now, if it meets a problem and a signed mark has moved, it checks what is left. 
 The backup's own reading back already looked at the mark.
 
 `TestAPruningThatOvertakesVerifyIsNotDamageAndHidesNone` failed before. It prunes at every third read in turn, and also loses an object that is needed. The finder's case holds on real processes.
+
+A second reader only read the change, and found no fault: each new round needs a signed mark that has moved, and checks again all that was not sound.

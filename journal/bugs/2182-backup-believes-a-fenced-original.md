@@ -20,3 +20,8 @@ Three replicas show where the log ends only if none has a later nonce for anothe
 ## Cost
 
 The answer to `keep-log` has two more fields. Nodes of 1bac1a95 give neither, and are counted as before.
+
+## Attack
+
+The same mistake was there for a new identity: see [bug 2320](2320-backup-believes-a-replaced-identity.md).
+A new backup followed nodes of 1bac1a95 through a drain under load, and a backup of 1bac1a95 followed new nodes. Both releases verified both stores.

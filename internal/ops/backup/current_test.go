@@ -163,6 +163,44 @@ func TestAnOriginalThatACloneHasFencedDoesNotShowABackupWhereTheLogEnds(t *testi
 	})
 }
 
+// swapped is a cluster in which the logs at some sites have given the votes of some sites to new identities.
+type swapped struct{ cloned }
+
+func (s *swapped) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := s.rig.KeepLog(ctx, h, stored)
+	span.ID = peers.FoundingID(h.Site)
+	s.set(func() {
+		for site := range protocol.Site(protocol.Sites) {
+			if span.Voters[site] = peers.FoundingID(site); s.knowing.Has(h.Site) && s.fenced.Has(site) {
+				span.Voters[site] = peers.NewID(2, site)
+			}
+		}
+	})
+	return span, err
+}
+
+// Bug 2320. The backup cannot reach a and b, which may have settled payments with a new identity at c that the map does not name.
+func TestAnIdentityThatHasLostItsVoteDoesNotShowABackupWhereTheLogEnds(t *testing.T) {
+	for _, knowing := range []protocol.Site{2, 3} {
+		withRig(t, func(r *rig) {
+			nodes := &swapped{cloned{rig: r}}
+			r.silent = protocol.SetOf(0, 1)
+			r.shipFrom(nodes, time.Hour)
+			time.Sleep(10 * second)
+			r.wantCurrent()
+
+			r.set(func() { nodes.knowing, nodes.fenced = protocol.SetOf(knowing), protocol.SetOf(2) })
+			time.Sleep(20 * second)
+			if r.status().BehindMS < 19_000 || time.Since(r.newest().CurrentAt) < 19*second {
+				r.t.Errorf("site %s knows that only two voters have answered for 20 s, and it claims to be %d ms behind", knowing, r.status().BehindMS)
+			}
+			r.set(func() { r.silent, nodes.fenced = protocol.SetOf(0), protocol.SetOf(0, 1, 4) }) // it lies
+			time.Sleep(20 * second)
+			r.wantCurrent()
+		})
+	}
+}
+
 // moving is a cluster in which the replica of shard 0 at site c gets a new host, which never answers.
 type moving struct{ *world }
 

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // A parting is where a replica stands for good once its shard has been removed. It counts from the entry at which the shard was empty.
@@ -16,6 +17,7 @@ type parting struct {
 	applied, saved int
 	stays          bool // it is not empty, so it does not take the new map
 	silent         bool
+	cloned         bool // the other logs have a clone's nonce for it
 }
 
 type parted struct {
@@ -33,6 +35,12 @@ func (p parted) KeepLog(ctx context.Context, h admin.Host, stored uint64) (direc
 		empty := int(p.appliedAt(end))
 		if span.Applied, span.Saved = uint64(empty+at.applied), uint64(empty+at.saved); at.stays {
 			span.MapVersion--
+		}
+		span.ID, span.Nonces = peers.FoundingID(h.Site), map[peers.ID]uint64{}
+		for site, other := range p.sites {
+			if other.cloned && !at.cloned {
+				span.Nonces[peers.FoundingID(protocol.Site(site))] = 7
+			}
 		}
 		if at.silent {
 			err = context.DeadlineExceeded
@@ -55,6 +63,7 @@ func TestADrainedShardLeavesAGapOnlyIfTheStoreLacksSomeOfItsWork(t *testing.T) {
 		"two sites lag":                           {[...]parting{{saved: 1}, {saved: 1}, {saved: 1}, behind, behind}, false},
 		"only one that is empty answers":          {[...]parting{{}, behind, behind, away, away}, true},
 		"two are empty since they never had any":  {[...]parting{{}, neverHadCoins, neverHadCoins, away, away}, true},
+		"a clone did the work of the third":       {[...]parting{{}, neverHadCoins, neverHadCoins, {applied: -50, saved: -50, cloned: true}, away}, true},
 		"all have restarted, and applied no more": {[...]parting{restarted, restarted, restarted, restarted, restarted}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -217,7 +217,7 @@ func (r replica) silent() bool { return r.askedAt.IsZero() || r.answers.Err() !=
 
 // showsEnd reports whether its answer is that of one of the group's five voters, with all that it ever saved.
 func (r replica) showsEnd() bool {
-	return !r.Unproven && !r.settledAt.IsZero() && !r.askedAt.Before(r.settledAt)
+	return !r.Unproven && !r.Fences(r.Span) && !r.settledAt.IsZero() && !r.askedAt.Before(r.settledAt)
 }
 
 // end returns the index of the last entry that it has.
@@ -305,14 +305,16 @@ func (st *stream) addGoal() {
 	// A replica takes the map that removes its shard only once it has applied all the shard's work. It then hears
 	// its peers no more, so the rest of what it has saved is never applied.
 	left := slices.DeleteFunc(replicas, func(r replica) bool { return st.removedIn == 0 || r.MapVersion < st.removedIn })
-	if len(left) >= protocol.Majority {
-		g.index = max(applied[len(applied)-2], ascending(left, func(r replica) uint64 { return r.Applied })[protocol.Majority-1])
+	slices.SortFunc(left, func(a, b replica) int { return cmp.Compare(a.Applied, b.Applied) })
+	if furthest, found := firstMajority(left); found {
+		g.index = max(applied[len(applied)-2], left[furthest].Applied)
 	}
 	st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g)
 }
 
 // firstMajority returns the first of some replicas that makes three with two before it, none of which knows another to be fenced.
-// An original may not know that a clone has its vote, but one of any two other voters does. A liar can so exclude only itself.
+// A replica may not know that a clone or a new identity has its vote, but then one of any two other voters does.
+// A liar can so exclude only itself.
 func firstMajority(replicas []replica) (third int, found bool) {
 	agree := func(a, b replica) bool { return !a.Fences(b.Span) && !b.Fences(a.Span) }
 	for third, c := range replicas {

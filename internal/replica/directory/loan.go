@@ -40,17 +40,23 @@ type Span struct {
 	// A replica of an earlier release says 0.
 	Saved uint64 `json:"saved"`
 	Leads bool   `json:"leads"`
-	// Unproven says that its disk may be new or old, and so lack entries that it once saved. No earlier release says so.
+	// Unproven says that its disk may be new or old, and so lack entries that it once saved. Or it is replaying its log after a
+	// restart, so that its voters and its state may be long out of date. No earlier release says so.
 	Unproven bool `json:"unproven,omitempty"`
 	// MapVersion is that of the map which the replica's node goes by. The node fills it in, unless it is of an earlier release.
 	MapVersion uint64 `json:"map_version"`
-	// ID is its identity, and Nonces has the index of each identity's last nonce in its log; see package rejoin. No earlier release gives either.
+	// ID is its identity, and Nonces has the index of each identity's last nonce in its log; see package rejoin.
+	// Voters are those of the last entry that it has applied. No earlier release gives any of the three.
 	ID     peers.ID            `json:"id,omitempty"`
 	Nonces map[peers.ID]uint64 `json:"nonces,omitempty"`
+	Voters peers.Roster        `json:"voters,omitzero"`
 }
 
-// Fences reports whether this log has a nonce for another replica's identity which that one lacks, as when a clone has taken its place.
-func (s Span) Fences(other Span) bool { return s.Nonces[other.ID] > other.Nonces[other.ID] }
+// Fences reports whether this log has given a replica's vote to another: to a clone, whose nonce that replica lacks, or to another identity.
+func (s Span) Fences(other Span) bool {
+	replaced := s.Voters != peers.Roster{} && other.ID != 0 && !s.Voters.Has(other.ID)
+	return replaced || s.Nonces[other.ID] > other.Nonces[other.ID]
+}
 
 // A borrower is a backup, and what is kept for it. A restart forgets it, so the node asks for the log again in its name.
 type borrower struct {
@@ -112,7 +118,8 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 	}
 	s := l.host.RaftState()
 	_, last := l.log.Bounds()
-	span := Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads, Unproven: s.Unproven, ID: l.cfg.Table.Self, Nonces: map[peers.ID]uint64{}}
+	span := Span{Base: l.logBase.Index, Applied: s.Applied.Index, Saved: last.Index, Leads: s.Leads, Unproven: s.Unproven || s.Replaying}
+	span.ID, span.Nonces, span.Voters = l.cfg.Table.Self, map[peers.ID]uint64{}, l.cfg.Table.Members.Voters
 	for _, nonce := range s.Nonces {
 		span.Nonces[nonce.ID] = nonce.At.Index
 	}
