@@ -17,6 +17,9 @@ func SetNonces(t *testing.T, next func() uint64) {
 // ResumeOne is one of the calls that [Wallet.Resume] makes side by side, so that a test can choose their order.
 var ResumeOne = (*Wallet).resume
 
+// HoldUp keeps the owner's other calls waiting while do runs.
+func (w *Wallet) HoldUp(do func()) error { return w.view(func(account) error { do(); return nil }) }
+
 // ForgetDigest makes a receipt's row one that an earlier release wrote.
 func (w *Wallet) ForgetDigest(r Receipt) error {
 	return w.update(func(a account) error {

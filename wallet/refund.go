@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // A refund is paid with whatever coins the wallet has, so the cluster would confirm one of a payment that a restore has lost.
@@ -44,7 +45,8 @@ func (w *Wallet) checkRefund(ctx context.Context, c Cluster, d refundable, t ter
 	checked := checkedRefund{refundable: d}
 	var ref money.Ref
 	key, _ := keyFor(t, options) // the caller reports a bad one
-	checked.refusal = w.view(func(a account) error {
+	checked.refusal = w.store.db.View(func(tx *kv.Tx) error { // the search can be long, so it must hold up no change
+		a := w.store.account(tx, w.name)
 		if earlier, _, found := d.latest(a); found && earlier.mayHavePaid() || !key.isNew(a) || d.checkUnpaid(a, c) != nil {
 			return nil
 		}

@@ -99,3 +99,32 @@ func TestASaleOfAnEarlierReleaseIsRefundedAfterARestoreOnlyIfItStands(t *testing
 	must(shop.RefundSale(ctx, restored, "kept", 15, stranger))
 	wantSpendable(t, shop, 25)
 }
+
+// An askedLedger says when it is asked about an outcome.
+type askedLedger struct {
+	*ledger
+	asked func()
+}
+
+func (l askedLedger) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	l.asked()
+	return l.ledger.Outcomes(ctx, refs...)
+}
+
+// The search may pass over every coin that came while the request was open.
+func TestARefundLooksForItsSaleWithoutTheOwnersLock(t *testing.T) {
+	l := newLedger()
+	payer, shop := funded(t, l, 1000), create(t)
+	extra := sell(t, l, payer, shop, "sale")
+	waiting, asked := context.WithTimeout(t.Context(), 20*time.Second)
+	defer asked()
+	refunded := make(chan error)
+	check(shop.HoldUp(func() {
+		go func() { refunded <- errorOf(shop.PayRefund(t.Context(), askedLedger{l, asked}, extra, stranger)) }()
+		<-waiting.Done()
+	}))
+	check(<-refunded)
+	if errors.Is(waiting.Err(), context.DeadlineExceeded) {
+		t.Fatal("the search needs the lock for which the owner's payments wait")
+	}
+}
