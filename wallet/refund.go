@@ -44,7 +44,7 @@ func (d checkedRefund) checkUnpaid(a account, c Cluster) error {
 func (w *Wallet) checkRefund(ctx context.Context, c Cluster, d refundable, t terms, options []PayOption) debt {
 	checked := checkedRefund{refundable: d}
 	var ref money.Ref
-	key, _ := keyFor(t, options) // the caller reports a bad one
+	key, _ := keyFor(t, options)                              // the caller reports a bad one
 	checked.refusal = w.store.db.View(func(tx *kv.Tx) error { // the search can be long, so it must hold up no change
 		a := w.store.account(tx, w.name)
 		if earlier, _, found := d.latest(a); found && earlier.mayHavePaid() || !key.isNew(a) || d.checkUnpaid(a, c) != nil {

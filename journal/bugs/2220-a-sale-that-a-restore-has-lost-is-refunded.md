@@ -32,5 +32,5 @@ The answer is about the ledger at the time of the question. The outside test, ru
 
 ## The attack
 
-It found only 2300. On real processes, sound refunds were paid for sales that 1bac1a95 took, that a restore kept or redid, and whose outcomes were pruned, before and after a restore. Lost ones were refused. Forty calls at once through the service, under one key or many, paid neither twice nor too much. With three sites down, a new refund gave 503 or exit 4 after 10 s (exit 1 with no key and no service) and paid nothing, and the service answered a repeat at once.
+It found only 2300. On real processes, sound refunds were paid for sales that 1bac1a95 took, that a restore kept or redid, and whose outcomes were pruned, before and after a restore. Lost ones were refused. Forty calls at once through the service, under one key or many, paid neither twice nor too much. With three sites down, a new refund gave 503 or exit 4 (exit 1 with no key and no service) and paid nothing, and the service answered a repeat at once.
 Archived outcomes were only read: while the archive that has a sale's outcome cannot be reached, its refund gets "try again". A phone's owner can make no requests, and so has no sales to refund.
