@@ -32,7 +32,6 @@ type listQueue struct {
 type listCall struct {
 	queue   *listQueue
 	key     string
-	began   time.Time
 	hasTurn bool
 	woken   chan struct{}   // another call has ended
 	met     map[string]bool // for each list whose call has ended during this one, whether a caller was told that it is paid; under queue.mu
@@ -41,7 +40,7 @@ type listCall struct {
 func (w *Wallet) joinListQueue(key string) *listCall {
 	stored, _ := w.store.listTurns.LoadOrStore(w.name, &listQueue{turn: semaphore.NewWeighted(1), began: time.Now(), interrupted: map[string]time.Time{}})
 	q := stored.(*listQueue)
-	call := &listCall{queue: q, key: key, began: time.Now(), woken: make(chan struct{}, 1), met: map[string]bool{}}
+	call := &listCall{queue: q, key: key, woken: make(chan struct{}, 1), met: map[string]bool{}}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.calls = append(q.calls, call)
@@ -149,6 +148,17 @@ func (w *Wallet) endListWaits(key string, toldPaid bool) {
 	})
 }
 
+// listCannotStart reports whether a list has no payment, and would make none even once every pending payment had settled.
+// However often it is repeated, it must not hold up every other. One that only waits for the cluster keeps its place.
+func (a account) listCannotStart(key string) bool {
+	if len(a.paymentsOfList(key)) > 0 {
+		return false
+	}
+	use, _ := a.keyRow(key)
+	b := a.balance()
+	return b.Spendable+b.Change < use.Terms.Amount || !slices.Contains(a.lists().Open, key)
+}
+
 // awaitListTurn takes the turn, but passes it on while the list waits for another. It brings run.ahead up to date.
 func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun) error {
 	if err := w.saveListWaits(run, account.unfinishedLists); err != nil {
@@ -165,10 +175,7 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 			slices.Sort(others)
 			run.ahead = slices.DeleteFunc(slices.Compact(others), func(key string) bool {
 				mayWait := run.mayWaitFor(a, key)
-				// One that goes on failing with no payment, as for lack of money, must not hold up every other.
-				_, hasHadCall := met[key]
-				stuck := hasHadCall && time.Since(call.began) >= listRepeatTime && len(a.paymentsOfList(key)) == 0
-				if mayWait && !met[key] && !stuck {
+				if mayWait && !met[key] && !a.listCannotStart(key) {
 					wait = max(wait, q.untilAbandoned(key))
 				}
 				return mayWait && met[key]

@@ -156,3 +156,51 @@ func TestAListThatIsRepeatedWithoutTheMoneyHoldsUpNoOther(t *testing.T) {
 		wantErrorIs(t, errorOf(w.PayList(brief, l, linesOf(5), wallet.WithKey("another"))), nil)
 	})
 }
+
+func TestAListWithoutTheMoneyHoldsUpNoneWhoseCallsAreBrief(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.before = away
+		w.Pay(ctx, l, stranger, 1) // which holds the only coin
+		w.PayList(ctx, l, linesOf(39, 41), wages)
+		l.before = nil
+		check(w.Resume(ctx, l))
+		must(w.Pay(ctx, l, stranger, 50))
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(39, 41), wages)), wallet.ErrPending)
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		wantErrorIs(t, errorOf(w.PayList(brief, l, linesOf(5), wallet.WithKey("another"))), nil)
+	})
+}
+
+func TestAListThatIsRepeatedThroughALongOutageIsNotOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.before = away
+		w.Pay(ctx, l, stranger, 1) // which holds the only coin
+		first := func() error { return errorOf(w.PayList(ctx, l, linesOf(1, 2, 3), wages)) }
+		wantErrorIs(t, first(), wallet.ErrPending)
+		var second sync.WaitGroup
+		second.Go(func() {
+			for range 60 {
+				if errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), wallet.WithKey("second"))) == nil {
+					return
+				}
+				time.Sleep(time.Second)
+			}
+		})
+		for range 10 {
+			time.Sleep(time.Second)
+			wantErrorIs(t, first(), wallet.ErrPending)
+		}
+		synctest.Wait()
+		l.before = nil
+		check(w.Resume(ctx, l))
+		time.Sleep(2 * time.Second)
+		wantErrorIs(t, first(), nil)
+		second.Wait()
+		wantSpendable(t, w, 86)
+	})
+}
