@@ -22,3 +22,8 @@ A list that must wait for one that has paid some of its lines saves that in the 
 
 Two more commits for such a list, and a field that earlier releases ignore. A salvage drops the notes.
 As before 1821, a copy is paid if it is repeated after its refusal, or if its call ended before the first list had a payment, once the wallet has finished that list.
+
+## Attack
+
+On real processes, a corrected list was refused after timeouts, a kill, and a restart during the outage. Four programs paid 122 similar lists exactly, through 12 rounds of kills and pauses.
+By reading, a kill between the removal of the note and the refusal lets the repeat be paid.

@@ -21,3 +21,7 @@ It stops waiting for such a list after 5 s, once a call of that list has ended m
 ## Cost
 
 As before 1821, the later list can then end the earlier one, if it has most of its lines.
+
+## Attack
+
+On real processes it found that the rule of 5 s let a list be overtaken in an outage, and did not help a shorter call. [2240](2240-list-loses-its-place-by-the-clock.md) has replaced that rule.

@@ -21,3 +21,7 @@ Only calls that pay told a failed write from a refusal.
 ## Cost
 
 None. As in [1801](1801-unanswered-sale-reads-as-refused.md), the repeat of such a sale shows its result only if it has a key.
+
+## Attack
+
+Real runs of `receive`, `take-token`, `reclaim` and `pay-list` had their syncs fail from each of six to ten points. No exit code was wrong.

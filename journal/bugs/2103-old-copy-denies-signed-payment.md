@@ -21,3 +21,7 @@ It asks whether the wallet may have lost history, as a refund does for its sale.
 ## Cost
 
 A wallet that has ever lost history doubts every id that it does not know.
+
+## Attack
+
+The change was read, and its case was rerun on real processes. Nothing was found.

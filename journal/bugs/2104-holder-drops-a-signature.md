@@ -21,3 +21,7 @@ It reads the file again, and adds its signature to that. It takes no lock, so tw
 ## Cost
 
 None.
+
+## Attack
+
+The change was read, and its case was rerun on real processes. Nothing was found.
