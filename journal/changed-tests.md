@@ -806,3 +806,4 @@ The readers judged these from the changes, and ran few of them.
 | `TestDialNamesEverySiteThatRefused`, `TestNoOtherNodePassesForAValidator`, `TestAClientTakesNothingFromAValidatorThatNoOtherSiteVouchesFor` | On the fake clock, since `Dial` now waits 18 s (2081). | As strict, by reading. |
 | `TestAClientDoesNotStartOnARevokedValidatorsWord`, `TestTwoRevokedValidatorsThatAgreeDoNotStartAClient`, `TestARestartedClientRemembersWhoIsRevoked`, `TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators` | The same. | They had become weaker, since their error now also means that no site answered. The reader made them rule that out. |
 | planted `backup-is-current-by-two-lagging-replicas` | Its patch follows a renamed index (2182). | As strict: with three answers it is the same fault, and it is still caught. |
+| planted `backup-ends-a-drained-log-too-soon` | Its patch follows a rewritten line (2320). | As strict, by reading: still the second of three. |

@@ -46,6 +46,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A list's call counts as told while its connection is open, though a proxy's client may have gone (1821). `Cancel` by id does not doubt a missing payment (2103).
 - A late backlog goes wholly oldest first (2060). If it outlasts its deadlines while answers take over a second, every retry may be answered too late.
 - A held payment, or one that a validator calls invalid, may be marked again at each `Resume` (2161). `Recheck` relies on the first look alone (2160).
+- A kill between removing a list's note of its wait and sending its refusal may let the repeat be paid. A list that is repeated while a device's unsigned payment holds its coins holds up new lists (2240).
+- While the archive with a sale's outcome is away, its refund is told to try again (2220).
 - One order got 503 for over 90 s under a saturated limit.
 
 ## Fixes that nobody has attacked in their last form
