@@ -33,4 +33,20 @@ In `keys.json`, a restore that lost nothing has two equal times in place of two 
 `TestAnUpgradeCanBeRolledBackAfterARestore` runs 1bac1a95's nodes on the restored files. See also `TestARestoredMapKeepsTheHighestLevelOfItsCopies`, `TestARestoreKeepsALevelThatOnlyTheLogsHaveReached` and `TestTheFirstCheckpointOfAnEarlierReleaseIsRead`.
 The simulator's restores now keep their level too.
 
-The tester's run was repeated, and then rolled back, upgraded again and finalised, all under load. None of 1,583 answers changed. The fix has had no second reading.
+The tester's run was repeated, and then rolled back, upgraded again and finalised, all under load. None of 1,583 answers changed.
+
+## Attack
+
+A second reader found no wrong answer. On real processes, mostly under load, these kept every confirmation:
+
+- 1bac1a95 on new bundles. Its coordinators and shards exit with 78, and this release then founds them.
+- A rollback of three sites, and then of all five. Also one after a restore that lost nothing, and one after a restore from level 0.
+- Builds of 1bac1a95, fetched by either release, and its bundles under mixed founders.
+- `--from-build` after a change of issuer, a later finalise, and a restore at level 2.
+
+Nodes that were started early settled nothing before their time, and a reservation was not reclaimed early. A former issuer was tried only through `kestrel mint`, which refuses. `--instead-of` was only read, and its tests run.
+
+CI no longer simulated any restore at level 2, so `TestADisasterAtTheNewestLevelIsRestored` was added.
+A restore can now lose a finalise, like any other late change. The guide says so.
+
+One lead was only read: a coordinator whose `first-checkpoint` is missing at its start, and is copied in while it asks its peers, does not wait. Three would have to do that.

@@ -7,14 +7,20 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/seed"
 	restoring "kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
-func TestADisasterAmidFaultsIsRestored(t *testing.T) {
+func TestADisasterAmidFaultsIsRestored(t *testing.T) { restoreAmidFaults(t, release.Base) }
+
+// A restore keeps the level, so only a cluster that has the newest is restored at it.
+func TestADisasterAtTheNewestLevelIsRestored(t *testing.T) { restoreAmidFaults(t, release.Newest) }
+
+func restoreAmidFaults(t *testing.T, level release.Level) {
 	first, paths := seed.Next(), Paths{}
 	for seed := first; seed < first+40; seed++ {
-		result := Run(seed, Options{Restore: true})
+		result := Run(seed, Options{Restore: true, Level: level})
 		if len(result.Violations) > 0 {
-			t.Fatalf("kestrel-lab sim --restore --seed %d: %q", seed, result.Violations)
+			t.Fatalf("kestrel-lab sim --restore --level %d --seed %d: %q", level, seed, result.Violations)
 		}
 		for path, count := range result.Paths {
 			paths[path] += count
