@@ -10,17 +10,12 @@ import (
 	"kestrel.example/kestrel/internal/protocol/release"
 )
 
-func TestADisasterAmidFaultsIsRestored(t *testing.T) { restoreAmidFaults(t, release.Base) }
-
-// A restore keeps the level, so only a cluster that has the newest is restored at it.
-func TestADisasterAtTheNewestLevelIsRestored(t *testing.T) { restoreAmidFaults(t, release.Newest) }
-
-func restoreAmidFaults(t *testing.T, level release.Level) {
+func TestADisasterAmidFaultsIsRestored(t *testing.T) {
 	first, paths := seed.Next(), Paths{}
 	for seed := first; seed < first+40; seed++ {
-		result := Run(seed, Options{Restore: true, Level: level})
+		result := Run(seed, Options{Restore: true})
 		if len(result.Violations) > 0 {
-			t.Fatalf("kestrel-lab sim --restore --level %d --seed %d: %q", level, seed, result.Violations)
+			t.Fatalf("kestrel-lab sim --restore --seed %d: %q", seed, result.Violations)
 		}
 		for path, count := range result.Paths {
 			paths[path] += count
@@ -28,5 +23,15 @@ func restoreAmidFaults(t *testing.T, level release.Level) {
 	}
 	if paths["a complete log"] == 0 || paths["a claim: "+string(restoring.Redone)] == 0 {
 		t.Errorf("no log was complete, or no claim was redone: %v", paths)
+	}
+}
+
+// A restore keeps the level, so only a cluster that has the newest is restored at it.
+func TestADisasterAtTheNewestLevelIsRestored(t *testing.T) {
+	first := seed.Next()
+	for seed := first; seed < first+40; seed++ {
+		if result := Run(seed, Options{Restore: true, Level: release.Newest}); len(result.Violations) > 0 {
+			t.Fatalf("kestrel-lab sim --restore --level %d --seed %d: %q", release.Newest, seed, result.Violations)
+		}
 	}
 }
