@@ -251,7 +251,7 @@ func (s *Store) findsNothing(ctx context.Context, c Cluster) bool {
 		return false
 	}
 	m := s.marksAt(c)
-	seen, err := m.search(ctx, m.lookFrom(row))
+	seen, err := m.searchUpToNow(ctx, m.lookFrom(row))
 	return err == nil && seen.isLast && len(seen.expiries) == 0
 }
 
@@ -303,7 +303,7 @@ func (s *Store) look(ctx context.Context, c Cluster) error { return s.lookAt(ctx
 
 func (s *Store) lookAt(ctx context.Context, m marks) error {
 	for from := m.lookFrom(s.fence.row.Load()); ; {
-		seen, err := m.search(ctx, from)
+		seen, err := m.searchUpToNow(ctx, from)
 		if err != nil {
 			return err
 		}
@@ -321,6 +321,17 @@ func (s *Store) lookAt(ctx context.Context, m marks) error {
 			return nil
 		}
 	}
+}
+
+// searchUpToNow is [marks.search] for a look, which counts as recent from its end. Answers that were held up, as by a pause of
+// this process, may be older than another copy's marks, so it asks again. It does so only once, or a look over slow links would never end.
+func (m marks) searchUpToNow(ctx context.Context, from markPlace) (sighting, error) {
+	began := time.Now()
+	seen, err := m.search(ctx, from)
+	if err == nil && seen.isLast && !isWithin(idleAfter, &began) {
+		return m.search(ctx, from)
+	}
+	return seen, err
 }
 
 // lookFrom returns where a look begins. A store that knows of no mark goes by its host's clock, which may have been fast.

@@ -172,3 +172,78 @@ func TestAServedStoreSaysThatTheClusterHasNotBeenToldOfARevocation(t *testing.T)
 	check(w.store.SendOwedMarks(t.Context(), l))
 	check(remote.SendOwedMarks(t.Context()))
 }
+
+// A ledgerPausing holds up the answers to the questions that come at one instant, as if the asker had been paused.
+type ledgerPausing struct {
+	*ledger
+	at     time.Time
+	length time.Duration
+}
+
+func (l ledgerPausing) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if time.Now().Equal(l.at) {
+		defer time.Sleep(l.length)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func TestACopyThatIsPausedInALookPaysNoKeyAgain(t *testing.T) {
+	for _, pause := range []time.Duration{6 * time.Second, time.Minute} {
+		for _, pausesPayment := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				l, ctx, old := newLedger(), t.Context(), mirrored(t)
+				old.receiveAll(t, l, l.give(old.Address(), 6, 100))
+				later := old.snapshot(t)()
+				time.Sleep(time.Minute)
+				paused := ledgerPausing{l, time.Now(), pause}
+				var call sync.WaitGroup
+				call.Go(func() {
+					if pausesPayment {
+						old.Pay(ctx, paused, stranger, 1, wages)
+					} else {
+						old.PayList(ctx, paused, linesOf(2, 3), wallet.WithKey("other"), wallet.DryRun())
+					}
+				})
+				time.Sleep(time.Second)
+				coins := maps.Clone(l.unspent)
+				must(later.Receive(ctx, l, l.give(old.Address(), 1, 1)[0]))
+				must(later.Pay(ctx, l, stranger, 1, wages))
+				maps.Copy(l.unspent, coins) // so that no coin gives the old copy away
+				time.Sleep(time.Second)
+				old.Pay(ctx, l, stranger, 1, wages)
+				if call.Wait(); errorOf(old.Pay(ctx, l, stranger, 1, wages)) == nil || heldBy(l, stranger) != 1 {
+					t.Errorf("after a pause of %v the payee of 1 has %d", pause, heldBy(l, stranger))
+				}
+			})
+		}
+	}
+}
+
+// The store's last mark has failed. The next keeps the turn for long enough that the look before it is no longer trusted.
+func TestALookGoesBesideAMarkThatIsFailing(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx, w := newLedger(), t.Context(), mirrored(t)
+			w.receiveAll(t, l, l.give(w.Address(), 6, 100))
+			later, stuck := w.snapshot(t)(), ledgerReturning{l, time.Now().Add(time.Hour)}
+			var sale sync.WaitGroup
+			defer sale.Wait()
+			sale.Go(func() { wantUnmarked(t, errorOf(w.Receive(ctx, stuck, l.give(w.Address(), 1, 7)[0]))) })
+			time.Sleep(12 * time.Second)
+			if overtaken {
+				must(later.PayList(ctx, l, linesOf(2, 3), wages))
+				check(later.Close())
+			}
+			began := time.Now()
+			_, err := w.PayList(ctx, l, linesOf(2, 3), wages, wallet.DryRun())
+			if overtaken {
+				wantErrorIs(t, err, wallet.ErrStale)
+			} else if err != nil || time.Since(began) > 0 {
+				t.Errorf("a sound store's call gave %v after %v", err, time.Since(began))
+			}
+		})
+	}
+}
