@@ -274,16 +274,25 @@ func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
 func TestMarksKeepTheirBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
-		w.receiveAll(t, l, l.give(w.Address(), 1, 7))
-		var ids []string
-		for ref := range l.outcomes {
-			ids = append(ids, ref.ID(network).String())
+		sent := func() (ids []string) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			for ref := range l.outcomes {
+				ids = append(ids, ref.ID(network).String())
+			}
+			return slices.Sorted(slices.Values(ids))
 		}
-		if slices.Sort(ids); !slices.Equal(ids, []string{
-			"28ea653ed72cbdadc5c6e26c32e4bc2220d208eb09939ea9aeb0ff42f59d9faf", "5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452",
-			"6bd03ce7423dadcae3f2bdd2a7e01d24c472525ccfe6c926e2b59ccc31aee6e0", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7",
-		}) {
-			t.Errorf("the first two marks are %s", ids)
+		first := []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7"}
+		second := []string{"28ea653ed72cbdadc5c6e26c32e4bc2220d208eb09939ea9aeb0ff42f59d9faf", "6bd03ce7423dadcae3f2bdd2a7e01d24c472525ccfe6c926e2b59ccc31aee6e0"}
+		receipt := l.give(w.Address(), 1, 7)[0]
+		var sale sync.WaitGroup
+		sale.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, receipt)) })
+		time.Sleep(300 * time.Millisecond) // between the two
+		if ids := sent(); !slices.Equal(ids, first) {
+			t.Errorf("the first mark is %s", ids)
+		}
+		if sale.Wait(); !slices.Equal(sent(), slices.Sorted(slices.Values(slices.Concat(first, second)))) {
+			t.Errorf("the first two marks are %s", sent())
 		}
 	})
 }
