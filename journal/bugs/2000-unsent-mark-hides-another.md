@@ -32,3 +32,8 @@ A quiet store sends twice the marks, and its sale waits for one more mark and co
 
 `TestAMarkThatWasNeverSentHidesNoOtherCopys` and the four after it in `wallet/unmarked_test.go` failed before.
 On real processes, 44 runs of the same script gave no second sale, and 61 kills with no other copy gave no doubt.
+
+## Attack
+
+On real processes a service was killed at random in a payment. An older copy then paid another key, as a command or a service, and stopped. In none of 15 such runs did the first pay that key again.
+With two sites killed or paused, on loopback, a quiet store's sale took at most 0.3 s and its payment 0.7 s. No sound store turned stale.

@@ -27,3 +27,8 @@ A payment is still saved, and `maySend` holds it until a look succeeds, as after
 
 In an outage a running store says "try again" where it used to say "no such key", and takes no receipt whose look fails. Payments wait for one look after it. A healthy cluster is asked no more than before.
 What [1764](1764-running-old-copy-repeats-calls.md) leaves is unchanged: a busy copy trusts a look for five seconds.
+
+## Attack
+
+A standby that was paused in a look still paid a key again: see [2280](2280-look-ends-with-old-answers.md). `TestALookGoesBesideAMarkThatIsFailing` now covers the look that needs no turn.
+With two sites killed or paused, on loopback, no call of a sound service took over 0.8 s, with eight payers or with one. Two services under faults kept exact books over 1,054 keys.

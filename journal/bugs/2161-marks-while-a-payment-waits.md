@@ -17,3 +17,7 @@ While a keyed payment waited for a phone, an idle service left five marks a seco
 ## Tests
 
 `TestAPaymentThatWaitsForItsDeviceLeavesNoMoreMarks`, `TestAnOrderThatWaitsForAnotherIssuerLeavesNoMoreMarks`. In the finder's script the mirror now does not grow.
+
+## Attack
+
+It had no attack of its own. Two services under faults, with payments that waited for devices, kept exact books.

@@ -17,3 +17,7 @@ The command asks the service too, with the new `Maintain` job `marks`. In an out
 ## Test
 
 `TestAServedStoreSaysThatTheClusterHasNotBeenToldOfARevocation`.
+
+## Attack
+
+The change was only read.
