@@ -807,3 +807,6 @@ The readers judged these from the changes, and ran few of them.
 | `TestAClientDoesNotStartOnARevokedValidatorsWord`, `TestTwoRevokedValidatorsThatAgreeDoNotStartAClient`, `TestARestartedClientRemembersWhoIsRevoked`, `TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators` | The same. | They had become weaker, since their error now also means that no site answered. The reader made them rule that out. |
 | planted `backup-is-current-by-two-lagging-replicas` | Its patch follows a renamed index (2182). | As strict: with three answers it is the same fault, and it is still caught. |
 | planted `backup-ends-a-drained-log-too-soon` | Its patch follows a rewritten line (2320). | As strict, by reading: still the second of three. |
+| `TestARestoredClusterOpensWithNoLead`, `foundRestoredCoordinator`, `TestNoTimeLockOpensEarlyAfterARestore`, `TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch`, `TestTrapB3OnlyOneBuildOfALedgerIsEverFetched`, and the founding's tests | They follow the opening time into `first-checkpoint`, and a restore's date to the end of its span (2140). | As strict. |
+| the simulator's `--restore`, in `TestADisasterAmidFaultsIsRestored` | It keeps the level, as the program does (2140). | Weaker alone, since nothing then restored at level 2. As strict with the reader's `TestADisasterAtTheNewestLevelIsRestored`. |
+| `TestMarksKeepTheirBytes` | A first sale sends two marks, so it lists four ids (2000). | The ids are those of 18159168. It no longer pinned their order, so the reader added that. |

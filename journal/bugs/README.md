@@ -576,5 +576,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2201](2201-a-waiting-service-holds-its-file.md) | A service that waits for the cluster keeps other commands from its file | mended |
 | [2220](2220-a-sale-that-a-restore-has-lost-is-refunded.md) | A sale that a restore has lost is refunded | mended |
 | [2240](2240-list-loses-its-place-by-the-clock.md) | A list is overtaken in a long outage, and another stays blocked | mended |
+| [2280](2280-look-ends-with-old-answers.md) | A copy that is paused in a look trusts its old answers | mended |
 | [2300](2300-a-refunds-search-holds-up-its-owner.md) | A refund's search holds up its owner's other calls | mended |
 | [2320](2320-backup-believes-a-replaced-identity.md) | A backup counts an identity that has lost its vote | mended |
