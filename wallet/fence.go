@@ -73,7 +73,8 @@ type fence struct {
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
 	unanswered      atomic.Bool                   // a call's look has failed since the last that succeeded
-	looking         atomic.Int32                  // the calls that have begun a look
+	choosing        sync.Mutex                    // see [fence.chooseLook]
+	looking         atomic.Bool                   // a call has begun a look
 	selling         atomic.Int32                  // the sales that wait for a mark; each is counted here before it is in changes
 	changes, marked atomic.Uint64                 // how many have needed a mark, and how many of those need one no more
 	shown           atomic.Uint64                 // how many of them come before a mark of which the cluster has at least one twin
@@ -100,7 +101,7 @@ func (f *fence) hasMissedWithin(span time.Duration) bool { return isWithin(span,
 
 // awaitsLook reports whether a call must wait for a look: another call has begun one, one has failed, or the store has idled. A busy store's marks look all the time.
 func (f *fence) awaitsLook() bool {
-	return f.looking.Load() > 0 || f.unanswered.Load() || !isWithin(idleAfter, f.lookedAt.Load())
+	return f.looking.Load() || f.unanswered.Load() || !isWithin(idleAfter, f.lookedAt.Load())
 }
 
 func (f *fence) noteLook() {
@@ -209,16 +210,49 @@ func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
 	if !f.checked.Load() {
 		return s.LookForLaterCopy(ctx, c)
 	}
-	if !f.awaitsLook() {
-		if len(f.turn) > 0 || !f.looks.Allow() { // the store is busy, and has just looked
-			return nil
-		}
-		f.looking.Add(1)
-		defer f.looking.Add(-1)
+	must, may := f.chooseLook()
+	if !must && !may {
+		return nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, salePatience, errLate)
 	defer cancel()
-	return s.lookAgain(ctx, c)
+	if must {
+		return s.lookAgain(ctx, c)
+	}
+	defer func() { f.looking.Store(false); <-f.turn }()
+	if err := s.checkNetwork(c); err != nil {
+		return err
+	}
+	return f.noteFailedLook(ctx, s.look(ctx, c))
+}
+
+// chooseLook reports whether a call must wait for a look, or else may make one, for which it then has the turn.
+// If the turn is taken, the store is busy and has just looked. To queue for it would hold up every later call.
+func (f *fence) chooseLook() (must, may bool) {
+	f.choosing.Lock()
+	defer f.choosing.Unlock()
+	if f.awaitsLook() {
+		return true, false
+	}
+	select {
+	case f.turn <- struct{}{}:
+		if may = f.looks.Allow(); may {
+			f.looking.Store(true)
+		} else {
+			<-f.turn
+		}
+	default:
+	}
+	return false, may
+}
+
+// noteFailedLook returns a look's error, and notes it if there is one.
+func (f *fence) noteFailedLook(ctx context.Context, err error) error {
+	if err != nil {
+		f.unanswered.Store(true)
+		f.noteMiss(ctx)
+	}
+	return err
 }
 
 // lookAgain succeeds once a look has ended, its own or another's.
@@ -237,11 +271,7 @@ func (s *Store) lookAgain(ctx context.Context, c Cluster) error {
 		}
 		return s.look(ctx, c)
 	})
-	if err != nil {
-		f.unanswered.Store(true)
-		f.noteMiss(ctx)
-	}
-	return err
+	return f.noteFailedLook(ctx, err)
 }
 
 // findsNothing is a look that needs no turn, since it saves nothing. It begins at the committed row, as the one in memory may be ahead of what another look has found.
