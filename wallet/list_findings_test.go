@@ -4,8 +4,12 @@ package wallet_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -31,4 +35,25 @@ func TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain(t *testing.T) {
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
 	l.after = nil
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("edited"))), wallet.ErrConflict)
+}
+
+// Bug 1821. The program means both lists, but is slow to repeat the first. So far it makes the same calls as one that has corrected a list.
+func TestASecondListToTheSamePayeesIsPaidThoughTheFirstIsRepeatedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, a, b := newLedger(), t.Context(), money.GenerateKey().Owner(), money.GenerateKey().Owner()
+		first, second := []wallet.Payee{{To: a, Amount: 1}, {To: b, Amount: 7}}, []wallet.Payee{{To: a, Amount: 2}, {To: b, Amount: 7}}
+		w := funded(t, l, 100)
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, first, wages)), wallet.ErrPending)
+		l.after = nil
+		var repeat sync.WaitGroup
+		defer repeat.Wait()
+		repeat.Go(func() {
+			time.Sleep(6 * time.Second)
+			must(w.PayList(ctx, l, first, wages))
+		})
+		if _, err := w.PayList(ctx, l, second, wallet.WithKey("second")); err != nil {
+			t.Errorf("the second list is refused: %v", err)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -36,5 +37,20 @@ func TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid(t *testing.T) {
 				t.Errorf("an order is %s: %v", p.Result, err)
 			}
 		}
+	}
+}
+
+// Bug 1802. No copy of the redeem was ever sent, but the wallet cannot tell that from one that is in doubt.
+func TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt(t *testing.T) {
+	l, ctx, heir, treasury, bank := newUpgraded(), t.Context(), money.GenerateKey(), create(t), create(t)
+	bank.receiveAll(t, l.ledger, l.give(bank.Address(), 1, 100))
+	redeem := must(bank.PrepareRedeem(ctx, l, 50, 20*window))
+	l.successor = heir.Owner()
+	succession := signed(must(treasury.PrepareSuccession(ctx, l, heir.Owner(), 0)))
+	check(succession.Sign(heir))
+	p := must(treasury.Submit(ctx, l, succession))
+	left, _ := p.Leaves(p.ID())
+	if got := must(bank.Orders(ctx, ledgerWithLineage{l, left.Lineage}, redeem))[0].State; got != wallet.OrderVoid {
+		t.Errorf("the redeem is %s", got)
 	}
 }
