@@ -30,3 +30,7 @@ Where [1084](1084-first-issuer-redeems-again.md) lets the first issuer redeem ag
 ## Attack
 
 The fix was only read, which found nothing.
+
+## What is left
+
+`TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt` shows the delay, and is expected to fail.

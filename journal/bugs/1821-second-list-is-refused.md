@@ -32,3 +32,7 @@ A list that is identical to an unfinished one, or comes from a file, is refused 
 
 On real processes it found two faults that the wait had brought: [2100](2100-wait-ends-with-its-call.md) and [2101](2101-list-without-money-holds-up-others.md).
 By reading, a list also waits for as long as a program repeats a partly paid one that it resembles. And a call counts as told if its connection is open, though a proxy's client may have gone.
+
+## What is left
+
+`TestASecondListToTheSamePayeesIsPaidThoughTheFirstIsRepeatedLate` shows the refusal, and is expected to fail.

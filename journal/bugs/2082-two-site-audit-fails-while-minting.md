@@ -27,3 +27,7 @@ When totals differ, up to five validators audit at once. If only two honest site
 ## Attack
 
 The outside test's case passed again on real processes. Lying validators were only read for: a balanced result still needs equal totals under two sites' certificates, however often one site answers. As before, one site's word is enough for an audit that does not balance, and only the three totals are compared.
+
+## What is left
+
+`TestTheOnlyTwoSitesThatAnswerAgreeOnAnAuditWhileTheIssuerMints` shows the "try again" against stubs, and is expected to fail.

@@ -27,3 +27,7 @@ Payments of two coins into two can now be told `SHARD_FULL`, and a redeem can ha
 ## Tests
 
 `TestAFullShardRefusesCoinsThatOnlyMoveToIt` fails without the fix. On real processes, the full shard now went from 7,967 coins to 7,906, and the other from 8,034 to 8,624.
+
+## Attack
+
+It found nothing. In the first case, run again, the full shard went from 8,072 coins to 8,006, and the other from 7,929 to 8,548. Other shapes of payment were only read for.

@@ -22,3 +22,7 @@ The store decides, and not the clock. A list with no payment loses its place if 
 ## Cost
 
 A list that lacks the money is overtaken at once. By reading, one that is repeated while a device's unsigned payment holds its coins holds up the owner's new lists, until that payment is signed or expires.
+
+## Attack
+
+It found nothing. The five earlier cases of lists held on real processes, and separate books agreed on 1,321 keys through two services under faults. Beyond that, the fix was only read.

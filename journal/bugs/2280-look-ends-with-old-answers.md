@@ -23,3 +23,7 @@ A shorter pause is within what [1764](1764-running-old-copy-repeats-calls.md) le
 ## Tests
 
 `TestACopyThatIsPausedInALookPaysNoKeyAgain` fails without the fix. On real processes, none of 10 runs now paid again.
+
+## Attack
+
+A second pause, while the look asks again, still pays a key twice: [2340](2340-second-round-of-a-look-is-trusted.md).

@@ -33,3 +33,8 @@ If only three replicas answer, a backup is behind while one of them replays, or 
 ## What is left
 
 The voters are those of the last entry applied. If all of the three that have saved a swap have yet to apply it, the old identity counts until one does. This was only read.
+
+## Attack
+
+On real processes under load, a backup stayed current through two wipes, a move, a rolling restart, and a restart with two sites down. A restore from it lacked no confirmed payment.
+So it was in a cluster of 1bac1a95, with two sites upgraded before the wipes and the rest by the rolling restart. Each was run once. The two first cases were not run again.
