@@ -15,7 +15,7 @@ By reading, an outage can take the place of the first pause.
 ## What was tried
 
 A look went on asking for as long as a timer beside it showed that the process had stood still. None of 14 runs then paid again.
-That was not landed: the session had no time left for a test that fails without it, or for an attack on it. Nor does it help if the answers are held up outside the process.
+That was not landed. It had no test that fails without it, and no attack, and the wallet's tests had not ended after 200 s on a crowded machine. Nor does it help if the answers are held up outside the process.
 
 ## Tests
 
