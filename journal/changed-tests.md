@@ -809,4 +809,4 @@ The readers judged these from the changes, and ran few of them.
 | planted `backup-ends-a-drained-log-too-soon` | Its patch follows a rewritten line (2320). | As strict, by reading: still the second of three. |
 | `TestARestoredClusterOpensWithNoLead`, `foundRestoredCoordinator`, `TestNoTimeLockOpensEarlyAfterARestore`, `TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch`, `TestTrapB3OnlyOneBuildOfALedgerIsEverFetched`, and the founding's tests | They follow the opening time into `first-checkpoint`, and a restore's date to the end of its span (2140). | As strict. |
 | the simulator's `--restore`, in `TestADisasterAmidFaultsIsRestored` | It keeps the level, as the program does (2140). | Weaker alone, since nothing then restored at level 2. As strict with the reader's `TestADisasterAtTheNewestLevelIsRestored`. |
-| `TestMarksKeepTheirBytes` | A first sale sends two marks, so it lists four ids (2000). | The ids are those of 18159168. It no longer pinned their order, so the reader added that. |
+| `TestMarksKeepTheirBytes` | A first sale sends two marks, so it lists four ids (2000). | The ids are those of 18159168. It no longer pinned their order, so the reader added that, which a third found stricter. |

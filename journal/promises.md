@@ -18,7 +18,7 @@ About 25 restores lost no claimed confirmation, and separate books agreed with t
 
 | verdict | promises |
 |---|---|
-| **broken** | F13, W2 (bug 2080), PR11 (2081), W7 (2082), SE10, W8 (2083), WL3 (1801, 2102), WL2, SV1, SV2 (2103, 2160 on), U2 (2140), BK1, BK2, BK5 (2180 on) |
+| **broken** | F13, W2 (bug 2080), PR11 (2081), W7 (2082), SE10, W8 (2083), WL3 (1801, 2102), WL2, SV1, SV2 (2103, 2160), U2 (2140), BK1, BK2, BK5 (2180, 2181) |
 | in doubt | W1 took 2.24 s once, on shared cores, and otherwise about a second. |
 | kept | B1 to B7, B9, S1 to S8, S12, W3 to W5, F1 to F4, F7, F8, C1, C3, C7, A4, PR1, PR5, PR6, PR8, PR9, BK3, RS1, RS5, RS6, RS8, RS9, CT3, CT5, WL1, WL4 to WL6, WL8, WL9, WL11, WL14, SV3, SV6, SV8, SV10, RT1, RT3, RT5, RT6, RT8, I2, I7 |
 | kept in part | B8, S9 to S11, F6, F9 to F12, C2, C5, C6, C9, A3, A5 to A8, PR2, PR10, PR12, BK4, BK6, RS2 to RS4, RS7, U1, U3 to U7, CT2, CT4, CT6, SE5, WL7, WL10, WL15, SV5, SV7, SV9, RT2, I8, N3 |

@@ -17,6 +17,9 @@ By reading, an outage can take the place of the first pause.
 A look went on asking for as long as a timer beside it showed that the process had stood still. None of 14 runs then paid again.
 That was not landed. It had no test that fails without it, and no attack, and the wallet's tests had not ended after 200 s on a crowded machine. Nor does it help if the answers are held up outside the process.
 
+To fail a look whose second answers are slow too would be simpler, and was not built. A provider with a very low limit, or very slow links, could then never pay under a key.
+And neither cure ends the kind: a copy that is paused between its last look and its payment acts on old answers too ([1764](1764-running-old-copy-repeats-calls.md)).
+
 ## Tests
 
 `TestACopyThatIsPausedAsASlowLookAsksAgainPaysNoKeyAgain` holds up both rounds of answers for six seconds, and is expected to fail.

@@ -580,3 +580,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2280](2280-look-ends-with-old-answers.md) | A copy that is paused in a look trusts its old answers | mended |
 | [2300](2300-a-refunds-search-holds-up-its-owner.md) | A refund's search holds up its owner's other calls | mended |
 | [2320](2320-backup-believes-a-replaced-identity.md) | A backup counts an identity that has lost its vote | mended |
+| [2340](2340-second-round-of-a-look-is-trusted.md) | A look trusts its second answers, however old they are | open |
