@@ -14,3 +14,5 @@ We first blamed the like look-up of a clone's receivers, and the seed still fail
 ## Fix
 
 Such a frame is lost. Any node but a clone that gets a frame under its own name still fails the run. The seed passes.
+
+No test keeps that seed, since later changes have altered its run.
