@@ -287,6 +287,12 @@ The first panicked, and now reports the same error as a failure. The step `stall
 
 **The full run at 18159168** took 2,384 s, and two jobs failed: `stalls` again, and a start that ignored SIGTERM ([2040](bugs/2040-opening-a-directory-ignores-sigterm.md)).
 
+**The full run with the fixes up to 2220** took 2,537 s, with seed 82445412, and shared the machine for its first half. Three jobs failed:
+
+- The wallet's tests under the race detector, by [bug 2061](bugs/2061-spare-look-queues-behind-a-mark.md), which is mended.
+- One of the simulator's 480 seeds, by [bug 2062](bugs/2062-leads-return-to-a-lossy-site.md), which is open. Later trees draw other seeds, so their passing does not show that it has gone.
+- The independent plan `spare,unseen`. As two sites returned from being cut off, 28 payments waited up to 2.2 s. Syncs took up to 344 ms then, and others took 40% of its cores. We did not trace it further, and changed nothing.
+
 ## The race detector aborts
 
 2027-01-09. **Cause.** It is a fault of Go 1.26's runtime, probably [issue 78156](https://github.com/golang/go/issues/78156). All timers of a `synctest` bubble share one state of the race detector, which only one thread may use.
