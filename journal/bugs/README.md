@@ -558,6 +558,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2060](2060-thin-uplink-recovers-late.md) | Behind a thin uplink, the backlog of an outage outlasts its payments | mended |
 | [2061](2061-spare-look-queues-behind-a-mark.md) | A spare look queues behind a mark, and holds up every later call | mended |
 | [2062](2062-leads-return-to-a-lossy-site.md) | Leads keep returning to a site that loses one size of frame | open |
+| [2063](2063-simulated-operator-overlooks-a-lost-log.md) | The simulator's operator overlooks a replica that has lost its log's end | mended |
 | [2080](2080-lead-goes-round-while-archives-are-away.md) | While every archive is away, the lead goes round without end | mended |
 | [2081](2081-dial-does-not-wait.md) | `Dial` does not wait for sites that are down | mended |
 | [2082](2082-two-site-audit-fails-while-minting.md) | An audit by two sites never finishes while the issuer mints | mended in part |

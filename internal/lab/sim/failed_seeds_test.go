@@ -54,3 +54,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestCopiesOfLookUpsDoNotSwampABusyShard(t *testing.T) {
 	requirePass(t, Run(3014722204, Options{Fault: "each", Whole: true}))
 }
+
+// Bug 2063.
+func TestTheOperatorVouchesBesideAReplicaThatCannotReadItsPromises(t *testing.T) {
+	requirePass(t, Run(3593953575, Options{}))
+}

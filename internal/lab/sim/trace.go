@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
 )
 
 // A replica logs one of these as it ends a term. They are among the rare paths, so a long run fails if the words change.
@@ -48,6 +49,9 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	}
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
 		ended[l.node.log.term] = true
+	}
+	if record.Message == directory.UnreadableMessage && l.node.forgot > refetchable { // it will give up its identity, but not until three others go on
+		l.node.log.group.lostVoter = true
 	}
 	if record.Message == membersMessage {
 		l.node.log.noteVoters(record)
