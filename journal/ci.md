@@ -293,6 +293,8 @@ The first panicked, and now reports the same error as a failure. The step `stall
 - One of the simulator's 480 seeds, by [bug 2062](bugs/2062-leads-return-to-a-lossy-site.md), which is open. Later trees draw other seeds, so their passing does not show that it has gone.
 - The independent plan `spare,unseen`. As two sites returned from being cut off, 28 payments waited up to 2.2 s. Syncs took up to 344 ms then, and others took 40% of its cores. We did not trace it further, and changed nothing.
 
+At da506578, one of the 480 seeds of that tree failed, by [a fault of the simulator](bugs/2063-simulated-operator-overlooks-a-lost-log.md). Its full run was stopped for the mend. With the mend's first form, 1,200 fresh seeds from 2063000000 passed.
+
 ## The race detector aborts
 
 2027-01-09. **Cause.** It is a fault of Go 1.26's runtime, probably [issue 78156](https://github.com/golang/go/issues/78156). All timers of a `synctest` bubble share one state of the race detector, which only one thread may use.

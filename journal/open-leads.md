@@ -53,7 +53,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 
 ## Fixes that nobody has attacked in their last form
 
-Nobody but its author has read 2061. Those for 1802, 1901, 2001, 2060, 2103, 2104, 2161, 2162, 2181, 2200 and 2240 were only read, or had only their own cases run again. Those for 2201 and 2300 had no second reader. Those from 1600 to 1767 were mostly only read.
+The fixes for 1802, 1901, 2001, 2060, 2061, 2103, 2104, 2161, 2162, 2181, 2200 and 2240 were only read, or had only their own cases run again. Those for 2201 and 2300 had no second reader. Those from 1600 to 1767 were mostly only read.
 
 Of the fixes from 1300 on, those to leadership (1340 to 1349) were only read, and those to restores and the status (1460 to 1475) only in part. Nor were the mends that the attacks on 1300, 1381, 1382 and 900 led to.
 

@@ -14,3 +14,7 @@ One locked step decides, and takes the turn without waiting (`fence.chooseLook`)
 ## Test
 
 That test is unchanged. It failed in 2 of 100 runs before, and in none of 720 after.
+
+## Attack
+
+Only read. Every path releases the turn, and no call skips a look that it had to wait for. A spare look may now be one more than is needed.

@@ -13,7 +13,11 @@ But a replica that cannot read its promises keeps its identity until three other
 
 ## Fix
 
-The operator also counts such a replica as lost, if its disk really is damaged. A read error that passes does not count. In the same run the word for e then ends the wait within 0.3 s, and b rejoins.
+The operator also counts such a replica as lost, while the damage is on its disk and it has no vote. One whose reads were ever made to fail does not count. In the same run the word for e then ends the wait within 0.3 s, and b rejoins.
+
+## Second reading
+
+The reader agreed that the product was right, but found the first mend too lax: a passing read error on a reverted disk would have brought the word for good. The mend now has the two conditions that the reader asked for, and was not read again.
 
 ## Test
 

@@ -39,7 +39,7 @@ type groupLog struct {
 	leaders   map[uint64]life
 	newest    storage.Position    // of all those entries
 	disks     [protocol.Sites]int // that each site has had
-	lostVoter bool                // a host has lost or changed its identity, or damage has cost it its promises
+	lostVoter bool                // a host has lost or changed its identity
 	// endedTerms has the terms that were ended on purpose, by the message that was logged.
 	endedTerms map[string]map[uint64]bool
 	badMemory  *node // the one replica that may have it, or nil

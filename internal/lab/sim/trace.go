@@ -50,8 +50,8 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
 		ended[l.node.log.term] = true
 	}
-	if record.Message == directory.UnreadableMessage && l.node.forgot > refetchable { // it will give up its identity, but not until three others go on
-		l.node.log.group.lostVoter = true
+	if record.Message == directory.UnreadableMessage && !l.node.misread {
+		l.node.unreadableIn = l.node.lives
 	}
 	if record.Message == membersMessage {
 		l.node.log.noteVoters(record)

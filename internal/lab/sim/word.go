@@ -39,14 +39,23 @@ func rebootAndVouch(v *node) func() {
 // its disk, since all five must do without it. So must a replica with durable anchors, unless a double may have cost it its proof.
 func (c *cluster) vouchWhereDue() bool {
 	for _, group := range c.groups {
-		cloneAway := waitsForAClone(group)
+		away := waitsForAClone(group) || slices.ContainsFunc(group, (*node).hasLostItsPromises)
 		for _, n := range group {
-			if voterAway := len(c.targets) > 0 || n.log.group.lostVoter || cloneAway; voterAway && (!n.Disk.DurableAnchors || n.hadDouble) {
+			if voterAway := len(c.targets) > 0 || n.log.group.lostVoter || away; voterAway && (!n.Disk.DurableAnchors || n.hadDouble) {
 				n.vouch()
 			}
 		}
 	}
 	return true
+}
+
+// hasLostItsPromises reports whether damage that is still on the disk keeps the replica from voting. It will give up its identity, but not until three others go on.
+func (n *node) hasLostItsPromises() bool {
+	if n.unreadableIn != n.lives || len(n.damage) == 0 {
+		return false
+	}
+	r := n.inspect().Replica
+	return r != nil && r.Damaged && !r.Votes()
 }
 
 // waitsForAClone reports whether a group has lost a voter with a clone, and is left with fewer than three proven sites.
