@@ -20,12 +20,15 @@ import (
 // A node that cannot reach an admin port asks for the map here, so one that can work with others can also learn whom to refuse.
 // The answer is a copy that proves itself, so a thief can withhold it but not forge it. No node acts on a mere number of a version.
 //
-// A ping shows whether two nodes could work together, though they have no reason to at present.
+// A ping shows whether two nodes could work together, though they have no reason to at present. It is large, so a peer that has not
+// answered the last gets a knock in its place, until it answers that. Otherwise pings would pile up on the way to it, and all cross at its return.
 var (
 	mapAsk  = []byte{0, 3}                                               // and the asker's version, in eight bytes
 	mapCopy = []byte{0, 4}                                               // and a signed copy
 	ping    = append([]byte{0, 5}, make([]byte, protocol.JumboBytes)...) // cut to size; see padded
 	pong    = append([]byte{0, 6}, make([]byte, protocol.JumboBytes)...)
+
+	knock, knockHeard = ping[:2:2], pong[:2:2]
 )
 
 // pingsPerTick spreads out the handshakes that pings cause, in a cluster with hundreds of replicas.
@@ -36,18 +39,22 @@ func (t *Transport) padded(frame []byte, peer protocol.Node) []byte {
 	return slices.Clip(frame[:2+protocol.PingBytes(t.config.Self, peer)])
 }
 
-// pingFor fills a jumbo packet on every way, once all nodes answer that.
-func (t *Transport) pingFor(peer protocol.Node) []byte {
-	if t.config.Cluster.Map().Topology.Level >= release.Guards {
-		return slices.Clip(ping)
+// nextPing returns what to send a peer now. Once all nodes answer them, that is a knock, or a ping that fills a jumbo packet on every way.
+func (t *Transport) nextPing(s *sender) []byte {
+	switch {
+	case t.config.Cluster.Map().Topology.Level < release.Guards:
+		return t.padded(ping, s.peer)
+	case s.silent.Swap(true):
+		return knock
 	}
-	return t.padded(ping, peer)
+	return slices.Clip(ping)
 }
 
 // errands is what a node remembers of those questions, for one peer.
 type errands struct {
 	awaitsMap atomic.Bool // a copy is costly to check, so only one is read for each question
 	offering  atomic.Bool // see offer.go
+	silent    atomic.Bool // it has answered neither the last ping nor a knock since
 	pongs     atomic.Uint64
 	pingedAt  atomic.Pointer[time.Time] // all callers share the pings, or a stolen operator's credential could fill the links
 }
@@ -95,7 +102,7 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 				delete(before, peer)
 			} else if due && s.pingedAt.CompareAndSwap(last, &now) {
 				sent++
-				s.queue.push(t.pingFor(peer), now)
+				s.queue.push(t.nextPing(s), now)
 			}
 		}
 	}
@@ -105,10 +112,13 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 // runErrand takes a frame of this file's.
 func (t *Transport) runErrand(from protocol.Node, frame []byte) {
 	switch s := t.sender(route{from, protocol.Loose}); {
-	case bytes.Equal(frame, ping), bytes.Equal(frame, t.padded(ping, from)):
+	case bytes.Equal(frame, knock), bytes.Equal(frame, ping), bytes.Equal(frame, t.padded(ping, from)):
 		s.queue.push(slices.Clip(pong[:len(frame)]), time.Now())
 	case bytes.Equal(frame, pong), bytes.Equal(frame, t.padded(pong, from)):
+		s.silent.Store(false)
 		s.pongs.Add(1)
+	case bytes.Equal(frame, knockHeard): // which does not show that large frames pass
+		s.silent.Store(false)
 	case asksForMap(frame):
 		m := t.config.Cluster.Map()
 		if m.Version <= binary.BigEndian.Uint64(frame[len(mapAsk):]) {
