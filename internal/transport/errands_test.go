@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -70,5 +71,56 @@ func TestManyCallersShareTheirPings(t *testing.T) {
 	callers.Wait()
 	if pings := coordinator.sender(route{shardA, protocol.Loose}).pongs.Load(); pings > 50 {
 		t.Errorf("one peer was pinged %d times in two seconds", pings)
+	}
+}
+
+func TestLargePingsDoNotPileUpForAPeerThatIsHeldUp(t *testing.T) {
+	b, goOn := newTestbed(t), make(chan struct{})
+	coordinator := b.start(coordinatorA)
+	shard := b.start(shardA, func(t *Transport) {
+		deliver := t.config.Deliver
+		t.config.Deliver = func(from protocol.Node, frame []byte) {
+			deliver(from, frame)
+			<-goOn
+		}
+	})
+	release := sync.OnceFunc(func() { close(goOn) })
+	defer release()
+	there, back := []byte{byte(protocol.KindOrders)}, []byte{byte(protocol.KindVotes)} // in the pings' lane
+	coordinator.Send(shardA, there)
+	shard.expect(coordinatorA, there)
+
+	for range 3 {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*timing.Repeat)
+		coordinator.Unreached(ctx, []protocol.Node{shardA})
+		cancel()
+	}
+	release()
+	coordinator.Send(shardA, there)
+	shard.expect(coordinatorA, there)
+	shard.Send(coordinatorA, back)
+	coordinator.expect(shardA, back)
+	if pongs := coordinator.sender(route{shardA, protocol.Loose}).pongs.Load(); pongs > 1 {
+		t.Errorf("%d large pings waited for the peer", pongs)
+	}
+}
+
+func TestAPeerThatWasSilentIsReachedOnlyOnceItAnswersALargePing(t *testing.T) {
+	b := newTestbed(t)
+	coordinator := b.start(coordinatorA)
+	unreached := func(peer protocol.Node, within time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		return len(coordinator.Unreached(ctx, []protocol.Node{peer})) > 0
+	}
+	defer time.AfterFunc(timing.Repeat, func() { coordinator.deliver(shardA, knockHeard) }).Stop()
+	if !unreached(shardA, 2*timing.Repeat) {
+		t.Error("the answer to a knock counted as that to a ping")
+	}
+
+	b.start(shardB)
+	coordinator.nextPing(coordinator.sender(route{shardB, protocol.Loose})) // which is lost
+	if unreached(shardB, patience) {
+		t.Error("a peer that missed a ping was never reached again")
 	}
 }
