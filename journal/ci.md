@@ -295,6 +295,16 @@ The first panicked, and now reports the same error as a failure. The step `stall
 
 At da506578, one of the 480 seeds of that tree failed, by [a fault of the simulator](bugs/2063-simulated-operator-overlooks-a-lost-log.md). Its full run was stopped for the mend. With the mend's first form, 1,200 fresh seeds from 2063000000 passed.
 
+**Two full runs at 4736fa4f,** both with seed 4119716004, took 2,476 and 2,386 s. Each failed three jobs, so the work was refused.
+
+| job | runs | failure |
+|---|---|---|
+| `independent spare,unseen` | both | Payments missed two seconds. |
+| `race wallet` | first | `TestALookGoesBesideAMarkThatIsFailing` depended on the schedule. |
+| `stalls` | first | `TestABurstEvictsNobody` took 3,006 ms, against 3,000. |
+| `TestAClusterIsRestoredFromS3AfterARotationOfItsAuthority` | second | The rotation waited in vain for the auditor. |
+| `planted` | second | The test of `dropped-probe` missed it. It had needed a probe to fall in one tick by chance. It now also makes that happen, and caught the bug with each of 500 seeds. |
+
 ## The race detector aborts
 
 2027-01-09. **Cause.** It is a fault of Go 1.26's runtime, probably [issue 78156](https://github.com/golang/go/issues/78156). All timers of a `synctest` bubble share one state of the race detector, which only one thread may use.

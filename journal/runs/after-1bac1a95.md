@@ -39,6 +39,17 @@ From 12412f6c on, the benchmark has all the client's defaults, with its journal 
 | `two-sites` | 1bac1a95 | 291, 248, 264 | 1,114, 1,166, 1,243 | 75.7, 64.2, 69.1 | 3.4, 0.1, 0.7 |
 | | 12412f6c | 307, 294, 317 | 1,330, 1,174, 1,451 | 77.9, 72.9, 80.7 | 0.3, 0.1, 2.6 |
 
+## With the fixes up to 2320
+
+The same two cases at 4736fa4f, without IFMA. No answer was wrong.
+
+| case | commit | median wait, ms | longest wait, ms | processor time, µs |
+|---|---|---|---|---|
+| no fault | 1bac1a95 | 259, 210, 210 | 1,208, 395, 428 | 72.3, 59.3, 56.4 |
+| | 4736fa4f | 246, 243, 242 | 607, 592, 537 | 69.4, 66.1, 66.8 |
+| `two-sites` | 1bac1a95 | 250, 258, 253 | 1,168, 1,235, 1,177 | 63.1, 69.5, 67.2 |
+| | 4736fa4f | 320, 280, 288 | 1,355, 1,228, 1,516 | 79.1, 69.9, 74.2 |
+
 ## Other faults and changes
 
     kestrel-lab faults --rate 170000 --site-mbit 1224 --only CASE
