@@ -583,3 +583,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2300](2300-a-refunds-search-holds-up-its-owner.md) | A refund's search holds up its owner's other calls | mended |
 | [2320](2320-backup-believes-a-replaced-identity.md) | A backup counts an identity that has lost its vote | mended |
 | [2340](2340-second-round-of-a-look-is-trusted.md) | A look trusts its second answers, however old they are | open |
+| [2490](2490-base-dated-ahead-holds-up-the-next.md) | A base that is dated ahead holds up the next | mended |
+| [2491](2491-restore-revives-a-called-off-group.md) | A restore revives a group that was called off | mended |

@@ -59,7 +59,8 @@ func (s *shipper) takeBases(ctx context.Context) {
 		}
 		state, groups := s.state(), groupsOf(s.Cluster.Map())
 		fits := last != nil && slices.Equal(groups, slices.SortedFunc(maps.Keys(last.Groups), Group.Compare))
-		if fits && state.Gap == "" && !s.distrusts.Load() && time.Since(state.Base.At) < s.BaseEvery {
+		age := time.Since(state.Base.At) // below zero if a clock was ahead, and the base may then be of any age
+		if fits && state.Gap == "" && !s.distrusts.Load() && 0 <= age && age < s.BaseEvery {
 			continue
 		}
 		if s.distrusts.Swap(false) {

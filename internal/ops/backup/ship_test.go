@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -325,6 +326,36 @@ func TestASlowNetworkOnlyDelaysABackup(t *testing.T) {
 		r.roundTrip = 1500 * time.Millisecond
 		r.ship(time.Hour)
 		time.Sleep(time.Minute)
+		r.wantWhole()
+	})
+}
+
+// Bug 2490.
+func TestABaseThatIsDatedAheadHoldsUpNoOther(t *testing.T) {
+	withRig(t, func(r *rig) {
+		kill := r.ship(time.Hour)
+		time.Sleep(20 * second)
+		kill()
+		record := r.newest()
+		ahead := record.Base.Number
+		record.Previous = sha256.Sum256(must(r.store.Get(context.Background(), numbered(indexFolder, record.Number))))
+		record.Number, record.Runs, record.Base.At = record.Number+1, nil, time.Now().AddDate(1, 0, 0)
+		name := numbered(indexFolder, record.Number)
+		if err := r.shipper().put(context.Background(), name, must(sign(r.credential, r.reader().Ledger, name, record))); err != nil {
+			t.Fatal(err)
+		}
+
+		r.ship(time.Hour)
+		time.Sleep(20 * second)
+		next := r.newest().Base
+		if next.Number == ahead {
+			t.Fatalf("the newest base is still the one of %v", next.At)
+		}
+		time.Sleep(time.Minute)
+		if r.newest().Base.Number != next.Number {
+			t.Error("yet another base was taken, before its time")
+		}
+		r.wantTrouble("")
 		r.wantWhole()
 	})
 }

@@ -276,7 +276,9 @@ func (p *planning) groups() (groups []backup.Group) {
 	groups = append(groups, backup.RemovedBetween(p.maps[0], p.newest)...) // since the backup ended
 	nodes := p.newest.AllNodes()
 	for _, r := range p.records {
-		nodes = append(nodes, r.node)
+		if p.newest.Knows(r.node, r.generation) { // or else the map has outlived it, as when its job was called off
+			nodes = append(nodes, r.node)
+		}
 	}
 	for _, node := range nodes {
 		_, listed := p.newest.Nodes[node]
