@@ -74,7 +74,7 @@ const (
 	switched    callerState = "uses the new one"
 )
 
-// oldCredentials goes by what the nodes have seen. An old credential is in use if it has a connection open, or its holder has opened none with a new one since.
+// oldCredentials goes by what the nodes have seen. An old credential is in use if it has a connection open, or its holder has made no call with a new one since its last.
 func oldCredentials(all []listedCredential, issuing pki.AuthorityID, reports []health.Report) []oldCredential {
 	uses := map[string]health.Use{}
 	for _, r := range reports {

@@ -23,6 +23,17 @@ func (u *Uses) Begin(serial string) (end func()) {
 	return func() { u.note(serial, -1) }
 }
 
+// Call notes a call, or a stream's message, on a connection for which [Uses.Begin] has been called.
+// Connections last for days, so the order in which they were opened does not say which credential their holder uses now.
+func (u *Uses) Call(serial string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if use, known := u.bySerial[serial]; known {
+		use.Began = time.Now()
+		u.bySerial[serial] = use
+	}
+}
+
 func (u *Uses) note(serial string, more int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -37,7 +37,7 @@ type Certificates struct {
 // A Use is what a node has seen of one credential.
 type Use struct {
 	Open  int       `json:"open,omitempty"` // connections or requests
-	Began time.Time `json:"began"`          // the latest of them
+	Began time.Time `json:"began"`          // the latest call, or message of a stream
 }
 
 // AuthorityExpiry returns the warning that is due for an authority, if any is.
