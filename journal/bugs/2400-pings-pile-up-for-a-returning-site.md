@@ -16,7 +16,9 @@ The answers queued, so their links opened 1,100 more connections. This filled th
 ## Fix
 
 A peer that has not answered the last ping gets a *knock* of two bytes in its place. Once it answers one, it gets a ping again. Only the answer to a ping shows that it is reached, so the status proves what it did before.
-The same return then carries 11 MB of such frames, and opens no connection for them. No leader changes, and the longest wait around it was 0.7 to 1.1 s in three runs.
+The same return then carries 11 MB of such frames, and opens no connection for them.
+On five cores the longest wait around it was 0.7 to 1.4 s in six runs. Two of those were the whole plan, with the seeds that had failed, and kept every promise.
+The held heartbeats, the handshakes and the catching up still fill five cores for a moment, and can cost an election. One run on four cores gave 1.9 s.
 
 ## Cost
 
