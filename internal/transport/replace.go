@@ -21,7 +21,7 @@ func (l *link) watch() {
 	}
 }
 
-// stuck looks at the stripes that are in use, and also counts their lost packets.
+// stuck looks at the stripes that are in use, and also notes their lost packets and their queues.
 func (l *link) stuck() bool {
 	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool {
 		if !s.watched.Swap(false) {
@@ -32,6 +32,7 @@ func (l *link) stuck() bool {
 			s.watched.Store(true)
 		}
 		l.transport.leaks[l.peer.Site].count(s, r)
+		l.transport.padding.note(r)
 		return r.stuck
 	})
 }

@@ -6,12 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A connection that has carried nothing sends ten packets in its first round trip, and twice as many in each of the next.
 // Neither a failover nor a step in the load can spare those. So a node that is busy, or rated to be, pads the links that it keeps ready, once, and BBR
 // remembers the window. Each write of padding fills the window and no more, so no frame waits behind it in the kernel.
+// It would wait behind it in the router of a full link, so a node whose own traffic meets a queue pads nothing.
 const (
 	// paddingSequence marks a piece that is no part of any frame.
 	paddingSequence = math.MaxUint64
@@ -28,6 +30,8 @@ const (
 	leastPaddingBytes = 8 << 10
 	// Padding that no traffic has paid for begins with firstBurstBytes at once, and yields to a queue of over mostPaddingQueue.
 	firstBurstBytes, mostPaddingQueue = 64 << 10, 10 * time.Millisecond
+	// The site's link is full if most stripes in use have a queue of over fullQueue, and for fullLooks more, which outlast the lull after an overflow.
+	fullQueue, fullLooks = 2 * mostPaddingQueue, int(timing.Failover / watchInterval)
 )
 
 var zeros [warmBytes]byte
@@ -40,14 +44,36 @@ type padding struct {
 	debt       int       // after a write of more than was left
 	burstBytes int       // the most that the rating may have it send at once
 	unjudged   []*stripe // whose padding has yet to show whether it met a queue
+	queued     int       // stripes in use that this look has found with a queue, less those with none
+	paused     int       // looks for which the link still counts as full
+}
+
+// note takes the reading of a stripe that is in use. One within the site says nothing of its link.
+func (p *padding) note(r reading) {
+	if r.leastTrip < longPath {
+		return
+	} else if r.roundTrip-r.leastTrip > fullQueue {
+		p.queued++
+	} else {
+		p.queued--
+	}
+}
+
+// linkIsFull ends a look, since the last of which the node has sent so many bytes. A quiet node has too few round trips to go by.
+func (p *padding) linkIsFull(sent int) bool {
+	if p.paused = max(p.paused-1, 0); p.queued > 0 && sent >= leastPaddingBytes {
+		p.paused = fullLooks
+	}
+	p.queued = 0
+	return p.paused > 0
 }
 
 // spend has as many cold stripes padded as the traffic since the last call pays for, or else the part of the node's rated traffic that did not come.
 func (p *padding) spend(t *Transport, senders []*sender) {
-	earned, rated, spent := int(p.earned.Swap(0)), t.ratedBytes(watchInterval), p.debt
+	earned, sent, rated, spent := int(p.earned.Swap(0)), int(p.sent.Swap(0)), t.ratedBytes(watchInterval), p.debt
 	paid := earned / trafficPerPadding
-	most := max(paid, rated-earned-int(p.sent.Swap(0)))
-	if most < leastPaddingBytes {
+	most := max(paid, rated-earned-sent)
+	if p.linkIsFull(sent) || most < leastPaddingBytes {
 		return
 	}
 	p.adjustBurst(t, rated)

@@ -57,6 +57,46 @@ func TestOnlyABusyFollowerPadsItsLinksAndOnlyOnce(t *testing.T) {
 	})
 }
 
+// Bug 2420. Each node earns padding from the other's entries, and sees a queue with its own.
+func TestABusyNodePadsNothingWhileItsLinkIsFull(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		const room, entries, entryBytes = 20_000, 100, 5000
+		var written, queue atomic.Int64
+		b := newTestbed(t)
+		node, peer := b.start(shardA, func(t *Transport) {
+			countWrites(t, &written)
+			t.gauge = func(net.Conn) reading {
+				return reading{roomBytes: room, roundTrip: longPath + time.Duration(queue.Load()), leastTrip: longPath}
+			}
+		}, dialsAhead(shardB)), b.start(shardB)
+		time.Sleep(10 * time.Second)
+		// padded returns how many windows the node fills with padding in a busy time.
+		padded := func(queued, lasts time.Duration) int {
+			queue.Store(int64(queued))
+			written.Store(0)
+			count := int(entries * lasts / time.Second)
+			for i := range count {
+				entry := numbered(protocol.KindRaftLog, i, entryBytes)
+				node.Send(shardB, entry)
+				peer.expect(shardA, entry)
+				peer.Send(shardA, entry)
+				node.expect(shardB, entry)
+				time.Sleep(time.Second / entries)
+			}
+			return (int(written.Load()) - count*entryBytes) / room
+		}
+		if windows := padded(timing.Tick, 2*time.Second); windows > 0 {
+			t.Errorf("it filled %d windows into a queue", windows)
+		}
+		if windows := padded(0, timing.Failover/2); windows > 0 {
+			t.Errorf("it filled %d windows in a lull", windows)
+		}
+		if windows := padded(0, 4*time.Second); windows != warmStripes*warmRounds {
+			t.Errorf("it filled %d windows once its link had room, want %d", windows, warmStripes*warmRounds)
+		}
+	})
+}
+
 type countedConn struct {
 	net.Conn
 	written *atomic.Int64
