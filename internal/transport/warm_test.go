@@ -69,7 +69,7 @@ func TestABusyNodePadsNothingWhileItsLinkIsFull(t *testing.T) {
 				return reading{roomBytes: room, roundTrip: longPath + time.Duration(queue.Load()), leastTrip: longPath}
 			}
 		}, dialsAhead(shardB)), b.start(shardB)
-		time.Sleep(10 * time.Second)
+		time.Sleep(10*time.Second + time.Second/entries/2) // padding gives way to an entry that leaves at the same instant
 		// padded returns how many windows the node fills with padding in a busy time.
 		padded := func(queued, lasts time.Duration) int {
 			queue.Store(int64(queued))

@@ -35,7 +35,7 @@ For 15 s after its link was full, a payment may wait 15 ms longer to be sent, an
 
 ## Tests
 
-That test, which is unchanged, `TestABacklogCrossesAFullLinkInFewMessages` and `TestABacklogThatIsNoLongerRefusedGoesOldestFirst`.
+That test, which is unchanged, `TestABacklogCrossesAFullLinkInFewMessages`, `TestABacklogOnAFullLinkIsAskedAboutOnlyAfterItsFirstAnswers` and `TestABacklogThatIsNoLongerRefusedGoesOldestFirst`.
 
 ## Second reading
 

@@ -314,3 +314,30 @@ func TestABacklogCrossesAFullLinkInFewMessages(t *testing.T) {
 		t.Errorf("with its link full, the sender asks for a tick every %v", mean)
 	}
 }
+
+// Bug 2060. A question that leaves beside its payment may cross a full link long before it, and must then be repeated.
+func TestABacklogOnAFullLinkIsAskedAboutOnlyAfterItsFirstAnswers(t *testing.T) {
+	const perSecond = 2000
+	m := thinModel(perSecond * len(purchase) * 2)
+	m.twoSites, m.ledger = true, map[money.Ref]api.Reason{}
+	m.run(5*time.Second, perSecond, purchase)
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return unavailable }
+	m.run(10*time.Second, perSecond, purchase)
+	m.judge = working
+	m.run(6*time.Second, perSecond, purchase) // by when the refusals, which hold questions back too, are forgotten
+	var retries, asked int
+	for range 100 {
+		m.run(TickInterval, perSecond, purchase)
+		for p := m.alarms.first; p != nil; p = p.after {
+			if p.backlog != nil && p.stream != nil && len(p.heard) == 0 {
+				if retries++; p.question.stream != nil {
+					asked++
+				}
+			}
+		}
+	}
+	if retries == 0 || asked > 0 {
+		t.Errorf("%d of %d retries on their way left beside a question", asked, retries)
+	}
+}
