@@ -23,9 +23,10 @@ A busy node sends no padding while most of its connections in use to other sites
 | before 2060 | 2 | 2.45 and 2.87 |
 | before this fix | 10 | 2.44 to 2.96, and 2.75 at the median |
 | with it | 7 | 2.42 to 2.67, and 2.57 at the median |
-| with no padding at all in the burst | 2 | 2.34 |
+| with no padding at all in the burst | 3 | 2.34, 2.34 and 2.92 |
 
-The table leaves out runs on a crowded machine that had an eviction or a stall of its own in the burst. Those took 2.9 to 12 s before and after the fix, but for one in which an eviction spread the leaders, which took 1.9 s.
+The machine was crowded, and the table leaves out five runs that had an eviction. One before 2060 took 6.6 s, one before the fix 1.9 s, and one with no padding 3.6 s.
+Two with the fix ran side by side while the machine stood still for half a second, and took 11 and 12 s.
 
 ## What is left
 
