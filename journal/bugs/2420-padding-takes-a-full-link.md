@@ -27,6 +27,8 @@ A busy node sends no padding while most of its connections in use to other sites
 
 The machine was crowded, and the table leaves out five runs that had an eviction. One before 2060 took 6.6 s, one before the fix 1.9 s, and one with no padding 3.6 s.
 Two with the fix ran side by side while the machine stood still for half a second, and took 11 and 12 s.
+So we froze all nodes for half a second in the burst, four times each: 3.7 to 6.0 s before the fix, and 3.4 to 6.1 s with it. One run of each had evictions.
+The test itself, alone on six cores, took 2.34, 2.35 and 2.68 s. It failed once, with 5.8 s, on six cores that another cluster's start and a compiler had taken: payments waited a second before the burst began.
 
 ## What is left
 
