@@ -15,4 +15,6 @@ We first blamed the like look-up of a clone's receivers, and the seed still fail
 
 Such a frame is lost. Any node but a clone that gets a frame under its own name still fails the run. The seed passes.
 
-No test keeps that seed, since later changes have altered its run.
+## Test
+
+`TestOnlyACloneLosesAFrameUnderItsOwnName` fails without the fix. No test keeps the seed, since later changes have altered its run.

@@ -17,7 +17,15 @@ The operator also counts such a replica as lost, while the damage is on its disk
 
 ## Second reading
 
-The reader agreed that the product was right, but found the first mend too lax: a passing read error on a reverted disk would have brought the word for good. The mend now has the two conditions that the reader asked for, and was not read again.
+The reader agreed that the product was right, but found the first mend too lax: a passing read error on a reverted disk would have brought the word for good. The mend now has the two conditions that the reader asked for.
+
+Another reader judged that form as strict as the promises demand. The word needs damage that the simulator itself did and that is still on the disk, and the condition is tested anew each second.
+It still goes only where it is true, and never to a replica with durable anchors that has had no double. The run must still settle within 30 s of the healing.
+A replica that wrongly gave up over a file that a peer can supply would still fail the run, as it lost its identity.
+
+With the condition switched off the seed stalls again. Its trace shows a barred after a clone, b without its log's end, and e unproven: the wait that the guarantees describe.
+
+The simulator has one blind spot, which it already had beside a wiped disk. The word comes within a second, and even if three others are proven. So beside a lost disk it would not notice a replica with anchors in memory that was needlessly left unproven.
 
 ## Test
 

@@ -21,7 +21,7 @@ A payment is still saved, and `maySend` holds it until a look succeeds, as after
 ## Tests
 
 `TestARunningOldCopyPaysNoKeyAgainAcrossAnOutage`, `TestAFailedLookExcusesNoLaterCallFromLooking` and `TestARunningOldCopyCallsNothingUnpaidInAnOutage` fail without the fix.
-`TestARunningStoreSendsAfterAnOutageWhatItSavedInIt` shows what must stay. The finder's scripts now hold on real processes.
+`TestARunningStoreSendsAfterAnOutageWhatItSavedInIt` shows what must stay, so it passes without the fix too. It fails if `maySend` does not look again. The finder's scripts now hold on real processes.
 
 ## Cost
 

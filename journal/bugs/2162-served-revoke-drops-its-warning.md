@@ -14,9 +14,10 @@ The service dropped the error of the revocation's mark, and the command asked on
 
 The command asks the service too, with the new `Maintain` job `marks`. In an outage that takes up to five seconds more.
 
-## Test
+## Tests
 
-`TestAServedStoreSaysThatTheClusterHasNotBeenToldOfARevocation`.
+`TestAServedStoreSaysThatTheClusterHasNotBeenToldOfARevocation` fails if the service lacks the job, or drops its error. It does not run the command, so a second reader added
+`TestRevokeThroughAServiceSaysThatTheClusterHasNotBeenTold`, which fails if the command does not ask the service.
 
 ## Attack
 
