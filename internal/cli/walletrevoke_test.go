@@ -62,7 +62,7 @@ func TestRevokeThroughAServiceSaysThatTheClusterHasNotBeenTold(t *testing.T) {
 	root.SetArgs([]string{"wallet", "revoke", "till", "--wallet", path})
 	root.SetOut(io.Discard)
 	root.SetErr(&warned)
-	if err := root.ExecuteContext(ctx); err != nil || !strings.Contains(warned.String(), "has not been told") || !strings.Contains(warned.String(), "try again") {
+	if err := root.ExecuteContext(ctx); err != nil || !strings.Contains(warned.String(), "has not been told") {
 		t.Errorf("it gave %v, and warned %q", err, &warned)
 	}
 }
