@@ -128,10 +128,13 @@ func (r *rotator) checkNext() error {
 	if err == nil && time.Now().After(next.Expires()) {
 		return fmt.Errorf("authority %s has expired", next.ID())
 	}
+	if err == nil && time.Now().Before(next.Begins()) {
+		return fmt.Errorf("authority %s is valid only from %s, so check this machine's clock", next.ID(), next.Begins().Format(time.RFC3339))
+	}
 	return err
 }
 
-// begin also makes another authority in place of one that is lost or has expired before it issued anything. `finish` retires that with the old one.
+// begin also makes another authority in place of one that is lost or out of date before it issued anything. `finish` retires that with the old one.
 func (r *rotator) begin(validFor time.Duration) (string, error) {
 	switch r.Step {
 	case pki.Steady:

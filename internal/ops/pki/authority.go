@@ -28,6 +28,9 @@ const (
 	backdating = 30 * 24 * time.Hour
 )
 
+// knownPast is a date from before this program was written.
+var knownPast = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // An Authority signs a cluster's certificates. No node needs it.
 //
 // Those have its own dates, so none outlives it, and none depends on the clock of the machine that issued it.
@@ -42,16 +45,27 @@ func NewAuthority(label string) (*Authority, error) { return NewAuthorityFor(lab
 
 // NewAuthorityFor is [NewAuthority] with another lifetime.
 func NewAuthorityFor(label string, lifetime time.Duration) (*Authority, error) {
-	return newAuthority(label, time.Now().Add(-backdating), lifetime)
+	return newAuthority(label, firstDate(), lifetime)
 }
 
-// Successor makes an authority to follow those of a trust. It has their name, which names the genesis, and begins later than they do.
+// Successor makes an authority to follow those of a trust. It has their name, which names the genesis, and begins just after they do,
+// since that orders them. So the clock decides only its end. It passes over one that an earlier release dated ahead, which [Trust.Begin] retires.
 func (t Trust) Successor(lifetime time.Duration) (*Authority, error) {
-	from := slices.MaxFunc([]time.Time{time.Now().Add(-backdating), t.newest().NotBefore.Add(time.Second)}, time.Time.Compare)
-	if from.After(time.Now()) {
-		return nil, fmt.Errorf("this machine's clock says %s, which is before the present authority was made: set it", time.Now().Format(time.RFC3339))
+	from, now := firstDate(), time.Now()
+	for _, other := range t.active {
+		switch {
+		case other.NotBefore.After(now) && now.Before(knownPast):
+			return nil, fmt.Errorf("this machine's clock says %s, which is before the present authority was made: set it", now.Format(time.RFC3339))
+		case !other.NotBefore.After(now) && !other.NotBefore.Before(from):
+			from = other.NotBefore.Add(time.Second)
+		}
 	}
 	return newAuthority(t.Label(), from, lifetime)
+}
+
+// firstDate is when an authority begins that follows no other. It has passed, however far ahead the clock is.
+func firstDate() time.Time {
+	return slices.MinFunc([]time.Time{time.Now().Add(-backdating).Truncate(time.Second), knownPast}, time.Time.Compare)
 }
 
 func newAuthority(label string, from time.Time, lifetime time.Duration) (*Authority, error) {
@@ -93,6 +107,9 @@ func (a *Authority) Trust() Trust { return newTrust([]*x509.Certificate{a.pair.L
 
 // ID tells the authority from the cluster's others.
 func (a *Authority) ID() AuthorityID { return idOf(a.pair.Leaf.SubjectKeyId) }
+
+// Begins returns from when it and its certificates are valid.
+func (a *Authority) Begins() time.Time { return a.pair.Leaf.NotBefore }
 
 // Expires returns when the certificates that it issues do.
 func (a *Authority) Expires() time.Time { return a.until }

@@ -145,9 +145,17 @@ func (t Trust) Step() Step {
 	return Begun
 }
 
-// Begin returns the trust that also has a new authority.
+// Begin returns the trust that also has a new authority. That must be the newest, so any that is dated ahead of it is retired.
 func (t Trust) Begin(next *Authority) Trust {
-	return newTrust(append(slices.Clip(t.active), next.pair.Leaf), t.retired)
+	var active, ahead []*x509.Certificate
+	for _, other := range t.active {
+		if other.NotBefore.Before(next.Begins()) {
+			active = append(active, other)
+		} else {
+			ahead = append(ahead, other)
+		}
+	}
+	return newTrust(append(active, next.pair.Leaf), slices.Concat(t.retired, ahead))
 }
 
 // Reissue returns the trust in which the newest authority issues.
@@ -161,5 +169,8 @@ func (t Trust) Finish() Trust { return newTrust(t.active[:1], slices.Concat(t.re
 
 // Precedes reports whether a trust is from an earlier step than another of the same cluster.
 func (t Trust) Precedes(other Trust) bool {
+	if slices.ContainsFunc(t.retired, other.newest().Equal) { // whatever its date, which may have been ahead
+		return false
+	}
 	return len(t.retired) < len(other.retired) || t.active[0].NotBefore.Before(other.active[0].NotBefore) || t.newest().NotBefore.Before(other.newest().NotBefore)
 }
