@@ -46,6 +46,9 @@ func NextAuthority(offline string, trust pki.Trust, lifetime time.Duration) (*pk
 	if err != nil {
 		return nil, err
 	}
+	if err := PromoteAuthority(offline, trust); err != nil { // in a copy from before `reissue`, the key in service is still the next one
+		return nil, err
+	}
 	path := filepath.Join(offline, nextAuthorityName)
 	if err := os.RemoveAll(path); err != nil {
 		return nil, err
