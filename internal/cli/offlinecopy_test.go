@@ -15,7 +15,12 @@ func TestTheCopyOfOfflineFromARotationsFirstStepStaysGood(t *testing.T) {
 	finished := f.trust.Begin(next).Reissue().Finish()
 	f.write("ca.pem", string(finished.PEM()))
 
-	f.says("credential issue --dry-run auditor two", "would be written")
+	c, err := cluster.Load("cluster.toml")
+	f.check(err)
+	issuer, err := loadAuthority(c, "")
+	if f.check(err); issuer.ID() != next.ID() {
+		t.Errorf("`credential issue` takes the retired authority %s", issuer.ID())
+	}
 
 	_, err = cluster.NextAuthority("offline", finished, pki.DefaultLifetime)
 	f.check(err)

@@ -33,3 +33,7 @@ The times are those of the nodes' clocks. If a node whose clock is ahead saw the
 ## Tests
 
 `TestALateCallWithAnOldCredentialDoesNotHoldUpARotation` makes the late call on real processes. `TestEveryCallAndMessageIsAUseOfItsCredential` checks the validator's notes. Both fail without the fix.
+
+## Attack
+
+A second reader only read the change, and ran its tests. One thing follows from going by the last call, as the manual says: if two programs share a name, and one calls all the time with the new credential, the other's old one counts as in use only while it is connected.

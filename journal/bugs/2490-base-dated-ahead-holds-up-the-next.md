@@ -18,3 +18,7 @@ The backup's other lasting dates were already guarded against such a clock.
 ## Test
 
 `TestABaseThatIsDatedAheadHoldsUpNoOther` failed before. The real case now holds.
+
+## Attack
+
+A second reader ran the real case again, and it held. The other uses of a base's date were only read: with one that is ahead, `prune` keeps more, and never less.

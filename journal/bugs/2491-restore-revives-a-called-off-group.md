@@ -18,3 +18,8 @@ A record makes a group only if the newest map knows its node, which is the rule 
 ## Test
 
 `TestARecordAddsAGroupOnlyIfItsJobBeganAfterTheNewestMap` failed before. Both real cases now hold.
+
+## Attack
+
+A second reader added a coordinator and a shard to a real cluster after its backup had ended, had them work, and then either founded the map again or revoked three of their replicas. Both restores had every log complete, and changed no answer.
+A group that has worked is in its own record's map, and a revoked node stays listed. Not run: a map that was founded again from a copy without such a group, which `refound-map` refuses while any node that it believes shows one with it.
