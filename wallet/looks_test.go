@@ -229,9 +229,8 @@ func TestALookGoesBesideAMarkThatIsFailing(t *testing.T) {
 			l, ctx, w := newLedger(), t.Context(), mirrored(t)
 			w.receiveAll(t, l, l.give(w.Address(), 6, 100))
 			later, stuck := w.snapshot(t)(), ledgerReturning{l, time.Now().Add(time.Hour)}
-			var sale sync.WaitGroup
-			defer sale.Wait()
-			sale.Go(func() { wantUnmarked(t, errorOf(w.Receive(ctx, stuck, l.give(w.Address(), 1, 7)[0]))) })
+			receipt, sale := l.give(w.Address(), 1, 7)[0], make(chan error, 1)
+			go func() { sale <- errorOf(w.Receive(ctx, stuck, receipt)) }()
 			time.Sleep(12 * time.Second)
 			if overtaken {
 				must(later.PayList(ctx, l, linesOf(2, 3), wages))
@@ -243,6 +242,16 @@ func TestALookGoesBesideAMarkThatIsFailing(t *testing.T) {
 				wantErrorIs(t, err, wallet.ErrStale)
 			} else if err != nil || time.Since(began) > 0 {
 				t.Errorf("a sound store's call gave %v after %v", err, time.Since(began))
+			}
+			// The look that finds the later copy begins as the sale runs out of time, so the sale may learn of it or not.
+			if err = <-sale; !overtaken || !errors.Is(err, wallet.ErrDoubtful) {
+				wantUnmarked(t, err)
+				_, err = w.Receive(ctx, l, receipt)
+			}
+			if overtaken {
+				wantErrorIs(t, err, wallet.ErrDoubtful)
+			} else if err != nil {
+				t.Errorf("a sound store's sale gave %v when it was repeated", err)
 			}
 		})
 	}
