@@ -23,6 +23,7 @@ import (
 //   - A mark that the cluster has, and whose number the store has not saved, is a later copy's. The store is then stale.
 //   - Until it has looked for such a mark since it was opened, it makes no sale, and sends no new payment for a key or a debt.
 //     Nor does it once it has idled or a call's look has failed, until another look has succeeded.
+//   - A look is as old as its last questions, however late their answers are read. See [isFreshFor].
 //   - It saves a number only once the mark before has arrived, or has an earlier expiry. So a store that dies has at most one unsent, and
 //     would take another copy's mark of that number for its own. A store that has just been opened, or has idled, therefore sends two.
 //
@@ -72,7 +73,7 @@ type fence struct {
 	lastLine        int64 // the time of the last that the store had as it was opened, or else of its last use, in Unix seconds
 	looks, thorough *rate.Limiter
 	checked         atomic.Bool                   // a look has succeeded
-	unanswered      atomic.Bool                   // a call's look has failed since the last that succeeded
+	failedAt        atomic.Pointer[time.Time]     // when a call's look last failed, unless one that is fresh for that call has succeeded since
 	choosing        sync.Mutex                    // see [fence.chooseLook]
 	looking         atomic.Bool                   // a call has begun a look
 	selling         atomic.Int32                  // the sales that wait for a mark; each is counted here before it is in changes
@@ -82,7 +83,7 @@ type fence struct {
 	markedAt        atomic.Pointer[time.Time]     // when a twin of a new mark last arrived
 	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
 	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
-	lookedAt        atomic.Pointer[time.Time]     // when a look last ended, with all that it found saved
+	lookedAt        atomic.Pointer[time.Time]     // when the last questions were asked of a look that has ended, with all that it found saved
 	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
 
 	turn      chan struct{}    // holds a token during a look or a mark; it guards the rest
@@ -101,12 +102,22 @@ func (f *fence) hasMissedWithin(span time.Duration) bool { return isWithin(span,
 
 // awaitsLook reports whether a call must wait for a look: another call has begun one, one has failed, or the store has idled. A busy store's marks look all the time.
 func (f *fence) awaitsLook() bool {
-	return f.looking.Load() || f.unanswered.Load() || !isWithin(idleAfter, f.lookedAt.Load())
+	return f.looking.Load() || f.failedAt.Load() != nil || !f.hasRecentLook()
 }
 
-func (f *fence) noteLook() {
-	f.lookedAt.Store(new(time.Now()))
-	f.unanswered.Store(false)
+func (f *fence) hasRecentLook() bool { return isWithin(idleAfter, f.lookedAt.Load()) }
+
+// isFreshFor reports whether a call may go by the answers to a look's questions: they were asked lately, or else after the call came.
+// Over slow links no answers are recent, so there each call waits for a look that asks after it came.
+func isFreshFor(asked *time.Time, came time.Time) bool {
+	return isWithin(idleAfter, asked) || asked != nil && !asked.Before(came)
+}
+
+func (f *fence) noteLook(asked time.Time) {
+	f.lookedAt.Store(&asked)
+	if failed := f.failedAt.Load(); failed != nil && isFreshFor(&asked, *failed) {
+		f.failedAt.CompareAndSwap(failed, nil)
+	}
 }
 
 func isWithin(span time.Duration, at *time.Time) bool { return at != nil && time.Since(*at) < span }
@@ -297,7 +308,7 @@ func (s *Store) sendMarks(ctx context.Context, c Cluster, how markMode) (err err
 // lookAndMark needs the turn.
 func (s *Store) lookAndMark(ctx context.Context, m marks, how markMode) (err error) {
 	f := s.fence
-	if s.owesMark() && time.Since(f.lookEnded) > lookLasts { // or the new number could hide another copy's marks
+	if s.owesMark() && (time.Since(f.lookEnded) > lookLasts || !f.hasRecentLook()) { // or the new number could hide another copy's marks
 		if err := s.lookAt(ctx, m); err != nil {
 			return err
 		}

@@ -19,8 +19,9 @@ func (s *Store) LookForLaterCopy(ctx context.Context, c Cluster) error {
 	if s.hasLooked() {
 		return nil
 	}
+	came := time.Now()
 	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
-		if s.fence.checked.Load() {
+		if isFreshFor(s.fence.lookedAt.Load(), came) { // the call before has looked for both
 			return nil
 		}
 		return s.look(ctx, c)
@@ -35,14 +36,18 @@ func (s *Store) IsLookGoingOn() bool {
 func (s *Store) hasLooked() bool { return !s.fenced || s.fence.checked.Load() }
 
 // isAnswered is for a call that has gone on whatever became of its look. While it is false, the absence of a row shows nothing.
-func (s *Store) isAnswered() bool { return s.hasLooked() && !s.fence.unanswered.Load() }
+func (s *Store) isAnswered() bool { return s.hasLooked() && s.fence.failedAt.Load() == nil }
 
 // lookFirst is for a call that is about to take a row's absence for a fact, which it may not do after an error.
 // Looks after the store's first find a copy that runs beside this one, or a machine that was put back with its memory.
 func (s *Store) lookFirst(ctx context.Context, c Cluster) error {
 	f := s.fence
 	if !f.checked.Load() {
-		return s.LookForLaterCopy(ctx, c)
+		err := s.LookForLaterCopy(ctx, c)
+		if err != nil {
+			f.failedAt.Store(new(time.Now()))
+		}
+		return err
 	}
 	must, may := f.chooseLook()
 	if !must && !may {
@@ -83,24 +88,23 @@ func (f *fence) chooseLook() (must, may bool) {
 // noteFailedLook returns a look's error, and notes it if there is one.
 func (f *fence) noteFailedLook(ctx context.Context, err error) error {
 	if err != nil {
-		f.unanswered.Store(true)
+		f.failedAt.Store(new(time.Now()))
 		f.noteMiss(ctx)
 	}
 	return err
 }
 
-// lookAgain succeeds once a look has ended, its own or another's.
+// lookAgain succeeds once a look has ended: its own, or another's that is fresh for it.
 func (s *Store) lookAgain(ctx context.Context, c Cluster) error {
-	f, asked := s.fence, time.Now()
+	f, came := s.fence, time.Now()
 	if err := s.checkNetwork(c); err != nil {
 		return err
 	}
 	if len(f.turn) > 0 && f.hasMissedWithin(thoroughInterval) && s.findsNothing(ctx, c) { // a mark that is failing may keep the turn for long
-		f.noteLook()
 		return nil
 	}
 	err := s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error {
-		if f.lookEnded.After(asked) && !f.unanswered.Load() { // the call before has looked for both
+		if f.lookEnded.After(came) && isFreshFor(f.lookedAt.Load(), came) { // the call before has looked for both
 			return nil
 		}
 		return s.look(ctx, c)
@@ -116,7 +120,11 @@ func (s *Store) findsNothing(ctx context.Context, c Cluster) bool {
 	}
 	m := s.marksAt(c)
 	seen, err := m.searchUpToNow(ctx, m.lookFrom(row))
-	return err == nil && seen.isLast && len(seen.expiries) == 0
+	if err != nil || !seen.isLast || len(seen.expiries) > 0 {
+		return false
+	}
+	s.fence.noteLook(seen.asked)
+	return true
 }
 
 // lookBeforePaying is [Store.lookFirst] for a payment, which can be saved even in an outage. [Store.maySend] then holds it back.
@@ -180,19 +188,18 @@ func (s *Store) lookAt(ctx context.Context, m marks) error {
 		}
 		if from = seen.next; seen.isLast {
 			s.fence.lookEnded = time.Now()
-			s.fence.noteLook()
+			s.fence.noteLook(seen.asked)
 			s.fence.checked.Store(true)
 			return nil
 		}
 	}
 }
 
-// searchUpToNow is [marks.search] for a look, which counts as recent from its end. Answers that were held up, as by a pause of
-// this process, may be older than another copy's marks, so it asks again. It does so only once, or a look over slow links would never end.
+// searchUpToNow is [marks.search] for a look. Answers that were held up, as by a pause of this process, may be older than
+// another copy's marks, so it asks again. It does so only once, or a look over slow links would never end. See [isFreshFor] for who may then use it.
 func (m marks) searchUpToNow(ctx context.Context, from markPlace) (sighting, error) {
-	began := time.Now()
 	seen, err := m.search(ctx, from)
-	if err == nil && seen.isLast && !isWithin(idleAfter, &began) {
+	if err == nil && seen.isLast && !isWithin(idleAfter, &seen.asked) {
 		return m.search(ctx, from)
 	}
 	return seen, err
@@ -238,7 +245,10 @@ func (s *Store) record(ctx context.Context, m marks, seen sighting) error {
 			if len(seen.expiries) > 0 {
 				s.noteLaterCopy(tx, row)
 			}
-			row.Next, row.Unchecked = seen.next, row.Unchecked && !seen.isLast
+			row.Next = seen.next
+			if seen.isLast && isWithin(idleAfter, &seen.asked) { // older answers say nothing of a payment that was saved meanwhile
+				row.Unchecked = false
+			}
 		})
 		return nil
 	})

@@ -197,6 +197,7 @@ type sighting struct {
 	expiries []int64   // at which there are marks
 	next     markPlace // the first that can still be sent, or that was not asked about
 	isLast   bool      // the stretch reaches the latest expiry that a mark can have
+	asked    time.Time // before the first question went out
 }
 
 // search looks for numbered marks, from one place on.
@@ -206,8 +207,8 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 		asked = append(asked, markPlace{Expiry: expiry})
 	}
 	m.sparing = from.Expiry < latest-2*marksPerQuestion*m.step() // or a look after idle weeks would take twice as long
+	seen := sighting{next: from, isLast: len(asked) < marksPerQuestion, asked: time.Now()}
 	reasons, err := m.ask(ctx, mapAll(asked, numbered)...)
-	seen := sighting{next: from, isLast: len(asked) < marksPerQuestion}
 	for i, reason := range reasons {
 		if isMarked(reason) {
 			seen.expiries, seen.next = append(seen.expiries, asked[i].Expiry), asked[i]

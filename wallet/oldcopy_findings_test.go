@@ -114,38 +114,19 @@ func TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden(t *testing.T) {
 	})
 }
 
-// Bug 2280. A look whose answers were slow asks once more, and trusts those answers however long they took.
-func TestACopyThatIsPausedAsASlowLookAsksAgainPaysNoKeyAgain(t *testing.T) {
+// Bug 1764. To the call, these answers are the same as those of slow links, over which it must pay.
+func TestACallWhoseOwnLookIsSlowPaysNoKeyThatIsPaidMeanwhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, ctx, old := newLedger(), t.Context(), mirrored(t)
+		l, old := newLedger(), mirrored(t)
 		old.receiveAll(t, l, l.give(old.Address(), 6, 100))
 		later := old.snapshot(t)()
 		time.Sleep(time.Minute)
 		var call sync.WaitGroup
-		call.Go(func() {
-			old.PayList(ctx, ledgerSlow{l}, linesOf(2, 3), wallet.WithKey("other"), wallet.DryRun())
-		})
-		time.Sleep(7 * time.Second)
-		coins := maps.Clone(l.unspent)
-		must(later.Receive(ctx, l, l.give(old.Address(), 1, 1)[0]))
-		must(later.Pay(ctx, l, stranger, 1, wages))
-		maps.Copy(l.unspent, coins) // so that no coin gives the old copy away
-		time.Sleep(time.Second)
-		old.Pay(ctx, l, stranger, 1, wages)
-		call.Wait()
-		if old.Pay(ctx, l, stranger, 1, wages); heldBy(l, stranger) != 1 {
+		call.Go(func() { old.Pay(t.Context(), ledgerSlow{l}, stranger, 1, wages) })
+		time.Sleep(21 * time.Second)
+		payUnseen(t, l, later)
+		if call.Wait(); heldBy(l, stranger) != 1 {
 			t.Errorf("the payee of 1 has %d", heldBy(l, stranger))
 		}
 	})
-}
-
-// A ledgerSlow's answers all lie for six seconds before they are read.
-type ledgerSlow struct{ *ledger }
-
-func (l ledgerSlow) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	defer time.Sleep(6 * time.Second)
-	return l.ledger.Outcomes(ctx, refs...)
 }
