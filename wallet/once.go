@@ -43,6 +43,7 @@ type payOptions struct {
 	payees    []Payee // of a batch
 	deliverTo string
 	noSale    bool // the coin that is taken is the wallet's own money, coming back
+	posted    bool // see [Wallet.TakePosted]
 }
 
 // KeyMadeAt says when the caller first gave its key to any call, or any earlier time. It must be the same in every repeat. A wallet that has

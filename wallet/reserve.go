@@ -126,7 +126,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		return nil
 	})
 	if err == nil {
-		err = w.finishSale(ctx, c, t.receipt, key)
+		err = w.finishSale(ctx, c, t.receipt, key.Name == "")
 	}
 	if err == nil {
 		err = w.view(func(a account) error { load(a.tx, a.key(tokenTable, coinName(coin)), &row); return nil })

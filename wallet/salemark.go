@@ -11,6 +11,7 @@ import (
 // A sale changes nothing at the cluster but for its mark, so it is reported only once that has arrived. The sale must be
 // saved first, or a copy from between the two would know the mark and lack the sale. So a call that gives up has kept the coin or the
 // token, and a repeat must be able to report it. A key sees to that. A call that has none leaves a row in unreportedTable, which one repeat takes.
+// A posted receipt's sale is reported by its request, so a post neither leaves that row nor takes it.
 //
 // Until its mark arrives, an older copy can make the same sale. So a sale is open, in openSaleTable, from its own commit until one that follows
 // its mark, and nothing reports it before that. A sale that is still open when the wallet proves to have lost history is doubtful.
@@ -86,9 +87,9 @@ func (w *Wallet) closeSale(ctx context.Context, c Cluster, r Receipt) error {
 }
 
 // finishSale is [Wallet.closeSale] for a call that has been shown the receipt or the token.
-func (w *Wallet) finishSale(ctx context.Context, c Cluster, r Receipt, key callerKey) error {
+func (w *Wallet) finishSale(ctx context.Context, c Cluster, r Receipt, leavesToRepeat bool) error {
 	err := w.closeSale(ctx, c, r)
-	if err != nil && key.Name == "" {
+	if err != nil && leavesToRepeat {
 		return errors.Join(err, w.update(func(a account) error { save(a.tx, a.unreportedKey(r.Coin), true); return nil }))
 	}
 	return err
@@ -96,21 +97,26 @@ func (w *Wallet) finishSale(ctx context.Context, c Cluster, r Receipt, key calle
 
 // closeRequest is [Wallet.closeSale] for a request that is paid. It returns the request as it then stands.
 func (w *Wallet) closeRequest(ctx context.Context, c Cluster, paid Request) (Request, error) {
+	if err := w.closeSaleOf(ctx, c, paid.PaidBy, paid.To); err != nil {
+		return Request{}, err
+	}
+	return w.Request(paid.Reference)
+}
+
+// closeSaleOf is [Wallet.closeSale] for what a payment has sent to an address, if that sale is open.
+func (w *Wallet) closeSaleOf(ctx context.Context, c Cluster, payment money.ID, to money.Owner) error {
 	open, err := read(w, func(a account) (found Receipt) {
-		for _, text := range decodeAll[string](a.tx.Ascend(a.key(openSaleTable, paid.PaidBy[:]), nil)) {
-			if r := must(ParseReceipt(text)); r.Coin.Owner == paid.To {
+		for _, text := range decodeAll[string](a.tx.Ascend(a.key(openSaleTable, payment[:]), nil)) {
+			if r := must(ParseReceipt(text)); r.Coin.Owner == to {
 				found = r
 			}
 		}
 		return found
 	})
-	if err == nil && open != (Receipt{}) {
-		err = w.closeSale(ctx, c, open)
+	if err != nil || open == (Receipt{}) {
+		return err
 	}
-	if err != nil {
-		return Request{}, err
-	}
-	return w.Request(paid.Reference)
+	return w.closeSale(ctx, c, open)
 }
 
 func (a account) unreportedKey(coin money.Coin) []byte {

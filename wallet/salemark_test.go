@@ -83,6 +83,33 @@ func TestASaleWhoseMarkFailedIsReportedThoughItsCoinIsSpentMeanwhile(t *testing.
 	}
 }
 
+func TestAPostWhoseMarkFailedLeavesNoSaleForATillToReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		old, sale := w.snapshot(t), l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 1, 7)[0]
+		l.before = away
+		wantUnmarked(t, w.TakePosted(ctx, l, sale, "bank"))
+		wantUnmarked(t, w.TakePosted(ctx, l, sale, "bank"))
+		l.before = nil
+		wantErrorIs(t, errorOf(w.Take(ctx, l, sale, wages)), wallet.ErrReceived)
+		check(w.TakePosted(ctx, l, sale, "bank"))
+		wantErrorIs(t, old().Check(ctx, l), wallet.ErrStale)
+	})
+}
+
+func TestAPostLeavesATillItsRepeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		sale := l.give(w.Address(), 1, 7)[0]
+		l.before = away
+		wantUnmarked(t, errorOf(w.Receive(ctx, l, sale)))
+		l.before = nil
+		check(w.TakePosted(ctx, l, sale, "bank"))
+		wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), nil)
+		wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), wallet.ErrReceived)
+	})
+}
+
 func TestASaleWhoseMarkFindsALaterCopyIsDoubtful(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, ctx, w := newLedger(), t.Context(), mirrored(t)

@@ -26,4 +26,4 @@ A shorter pause is within what [1764](1764-running-old-copy-repeats-calls.md) le
 
 ## Attack
 
-A second pause, while the look asks again, still pays a key twice: [2340](2340-second-round-of-a-look-is-trusted.md).
+A second pause, while the look asked again, still paid a key twice: [2340](2340-second-round-of-a-look-is-trusted.md).

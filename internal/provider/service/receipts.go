@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -102,8 +101,7 @@ func (s *server) keep(ctx context.Context, owner string, receipt wallet.Receipt)
 	if err != nil {
 		return err
 	}
-	_, err = payee.Take(ctx, s.Cluster, receipt, wallet.FromPayer(ctx.Value(callerKey{}).(bearer).Name))
-	if err != nil && !errors.Is(err, wallet.ErrReceived) {
+	if err := payee.TakePosted(ctx, s.Cluster, receipt, ctx.Value(callerKey{}).(bearer).Name); err != nil {
 		return err
 	}
 	balance, err := payee.Balance()
