@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -86,6 +87,12 @@ func (q *listQueue) untilAbandoned(key string) time.Duration {
 	return listRepeatTime - time.Since(q.began)
 }
 
+// NoteListPutOff is for a service that has told a caller of [Wallet.PayList] to try again, without reading its call. That may have been any
+// list's repeat. So for a while, a list that would be refused because another is abandoned is told to try again too, which frees its place.
+func (s *Store) NoteListPutOff() { s.listPutOffAt.Store(new(time.Now())) }
+
+var errListPutOff = passing(errors.New("this list waits for an unfinished one, whose repeat the service may have had no room for: try again"))
+
 // A listWait says that a list has had to wait for one that has paid some of its lines, and has yet to be paid or refused.
 type listWait struct {
 	Key string `json:"key"`
@@ -169,6 +176,7 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 			return err
 		}
 		call.hasTurn = true
+		var mayBePutOff bool
 		wait, err := read(w, func(a account) (wait time.Duration) {
 			met := call.listsMet()
 			others := slices.Concat(run.ahead, a.unfinishedLists(), slices.Collect(maps.Keys(met)))
@@ -177,18 +185,23 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 				mayWait := run.mayWaitFor(a, key)
 				if mayWait && !met[key] && !a.listCannotStart(key) {
 					wait = max(wait, q.untilAbandoned(key))
+					if isWithin(listRepeatTime, w.store.listPutOffAt.Load()) && slices.Contains(a.listsAwaitedBy(call.key), key) {
+						mayBePutOff = true
+					}
 				}
 				return mayWait && met[key]
 			})
 			return wait
 		})
-		if err != nil || wait <= 0 {
+		if err != nil || wait <= 0 && !mayBePutOff {
 			return err
 		}
 		err = w.saveListWaits(run, func(account) []string { return run.ahead })
 		call.hasTurn = false
 		if q.turn.Release(1); err != nil {
 			return err
+		} else if wait <= 0 {
+			return errListPutOff
 		}
 		select {
 		case <-call.woken:

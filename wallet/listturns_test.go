@@ -103,6 +103,31 @@ func TestTwoTriesAtAListThatWaitForARepeatPayOnce(t *testing.T) {
 	})
 }
 
+func TestAListWhoseRepeatsArePutOffIsNotTakenForAbandoned(t *testing.T) {
+	for _, seenThrough := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx := newLedger(), t.Context()
+			w := funded(t, l, 100)
+			l.after = away
+			wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3), wages)), wallet.ErrPending)
+			l.after = nil
+			second := func() error { return errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), wallet.WithKey("second"))) }
+			time.AfterFunc(3*time.Second, w.store.NoteListPutOff)
+			wantErrorIs(t, second(), wallet.ErrMaybePaid)
+			if seenThrough {
+				must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
+				wantErrorIs(t, second(), nil)
+				wantSpendable(t, w, 87)
+				return
+			}
+			check(w.Resume(ctx, l))
+			time.Sleep(5 * time.Second)
+			wantErrorIs(t, second(), wallet.ErrConflict)
+			wantSpendable(t, w, 94)
+		})
+	}
+}
+
 func TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for _, seenThrough := range []bool{false, true} {

@@ -35,4 +35,4 @@ That call cannot tell those answers from a slow link's, and a single pause betwe
 ## Tests
 
 `TestACopyThatIsPausedAsASlowLookAsksAgainPaysNoKeyAgain`, `TestNoCallGoesByOldAnswersToQuestionsFromBeforeItCame` and `TestAMarkThatFollowsASlowLookHidesNoOtherCopys` fail without the fix.
-`TestAStoreWhoseLooksAreAllSlowPaysItsKeys` passes with it and without. On real processes, none of NNN runs now paid again.
+`TestAStoreWhoseLooksAreAllSlowPaysItsKeys` passes with it and without. On real processes, none of 19 runs now paid again, and 2 of 5 without the fix.

@@ -253,6 +253,9 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			}
 		}
 		putOff := func(format string, limit int) {
+			if name == "PayList" {
+				s.Store.NoteListPutOff()
+			}
 			rates.refusals.Reserve()
 			refuse(w, r, connect.CodeResourceExhausted, format+": wait, and repeat the call", limit)
 		}
