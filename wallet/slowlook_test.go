@@ -175,3 +175,41 @@ func TestAStoreWhoseLooksAreAllSlowPaysItsKeys(t *testing.T) {
 		}
 	}
 }
+
+// A ledgerAllFar takes as long over every payment too.
+type ledgerAllFar struct{ ledgerFar }
+
+func (l ledgerAllFar) Submit(ctx context.Context, raw []byte) (client.Result, error) {
+	return ledgerReturning{l.ledger, time.Now().Add(l.delay)}.Submit(ctx, raw)
+}
+
+// A call of the service has 30 s.
+func TestASaleCrossesASlowLink(t *testing.T) {
+	for _, c := range []struct {
+		roundTrip, timeout time.Duration
+		calls              int
+	}{
+		{2100 * time.Millisecond, 30 * time.Second, 1},
+		{3100 * time.Millisecond, 30 * time.Second, 3},
+		{4300 * time.Millisecond, time.Minute, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, w := newLedger(), mirrored(t)
+			w.receiveAll(t, l, l.give(w.Address(), 1, 1))
+			time.Sleep(time.Minute)
+			old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
+			var err error
+			for range c.calls {
+				ctx, cancel := context.WithTimeout(t.Context(), c.timeout)
+				_, err = w.Take(ctx, ledgerAllFar{ledgerFar{l, c.roundTrip}}, sale, wages)
+				if cancel(); err == nil {
+					break
+				}
+			}
+			if err != nil {
+				t.Errorf("with round trips of %v: %v", c.roundTrip, err)
+			}
+			wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
+		})
+	}
+}
