@@ -84,6 +84,7 @@ type fence struct {
 	missedAt        atomic.Pointer[time.Time]     // when a mark last failed or was late, unless one has been left since
 	answeredAt      atomic.Pointer[time.Time]     // when the cluster last answered a stretch of a look
 	lookedAt        atomic.Pointer[time.Time]     // when the last questions were asked of a look that has ended, with all that it found saved
+	lookTook        atomic.Int64                  // nanoseconds from then until it ended
 	cluster         atomic.Pointer[Cluster]       // the last that a mark was meant for
 
 	turn      chan struct{}    // holds a token during a look or a mark; it guards the rest
@@ -115,6 +116,7 @@ func isFreshFor(asked *time.Time, came time.Time) bool {
 
 func (f *fence) noteLook(asked time.Time) {
 	f.lookedAt.Store(&asked)
+	f.lookTook.Store(int64(time.Since(asked)))
 	if failed := f.failedAt.Load(); failed != nil && isFreshFor(&asked, *failed) {
 		f.failedAt.CompareAndSwap(failed, nil)
 	}

@@ -130,21 +130,3 @@ func TestACallWhoseOwnLookIsSlowPaysNoKeyThatIsPaidMeanwhile(t *testing.T) {
 		}
 	})
 }
-
-// Bug 2463. A call of the service has 30 s, and each repeat begins its mark afresh.
-func TestTheServicesSaleCrossesALinkOfFourSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, w := newLedger(), mirrored(t)
-		w.receiveAll(t, l, l.give(w.Address(), 1, 1))
-		sale := l.give(w.Address(), 1, 7)[0]
-		for range 4 {
-			time.Sleep(time.Minute)
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			_, err := w.Take(ctx, ledgerAllFar{ledgerFar{l, 4300 * time.Millisecond}}, sale, wages)
-			if cancel(); err == nil {
-				return
-			}
-		}
-		t.Error("it is never reported")
-	})
-}

@@ -33,7 +33,12 @@ func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
 	f.selling.Add(1)
 	defer f.selling.Add(-1)
 	change := f.changes.Add(1)
-	s.beginMark(ctx, c, change)()
+	// A thorough mark takes at least two round trips. One that is cut short leaves the next more to do.
+	if 2*time.Duration(f.lookTook.Load()) < thoroughPatience {
+		s.beginMark(ctx, c, change)()
+	} else {
+		f.cluster.Store(new(c))
+	}
 	patience, cancel := briefly(ctx, salePatience)
 	defer cancel()
 	waits := func() bool { return max(f.marked.Load(), f.shown.Load()) < change }

@@ -190,7 +190,8 @@ func TestASaleCrossesASlowLink(t *testing.T) {
 		calls              int
 	}{
 		{2100 * time.Millisecond, 30 * time.Second, 1},
-		{3100 * time.Millisecond, 30 * time.Second, 3},
+		{3100 * time.Millisecond, 30 * time.Second, 1},
+		{4300 * time.Millisecond, 30 * time.Second, 2},
 		{4300 * time.Millisecond, time.Minute, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
