@@ -247,7 +247,11 @@ func (s *Store) awaitMark(ctx context.Context, c Cluster, change uint64, thoroug
 // markAfterOutage is for a payment that has just been confirmed. If the last try at a mark failed a while ago, what stopped it may be over.
 func (s *Store) markAfterOutage(ctx context.Context, c Cluster) {
 	if f := s.fence; f.missedAt.Load() != nil && !f.hasMissedWithin(quickPatience) && len(f.turn) == 0 && f.thorough.Allow() {
-		s.SendOwedMarks(ctx, c)
+		ctx, cancel := briefly(ctx, thoroughPatience) // however slow the link, since the payment's caller is waiting
+		defer cancel()
+		if s.owesMark() {
+			s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, markMode{thorough: true}) })
+		}
 	}
 }
 
@@ -269,9 +273,11 @@ func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
 	if !s.owesMark() {
 		return nil
 	}
-	ctx, cancel := briefly(ctx, thoroughPatience)
+	patience, cancel := briefly(ctx, thoroughPatience)
 	defer cancel()
-	return s.inFencesTurn(ctx, c, func(ctx context.Context, c Cluster) error { return s.sendMarks(ctx, c, markMode{thorough: true}) })
+	return s.inFencesTurn(patience, c, func(patience context.Context, c Cluster) error {
+		return s.sendMarksWhileAnswered(ctx, patience, c, markMode{thorough: true})
+	})
 }
 
 // A markMode says how marks are sent.

@@ -214,3 +214,19 @@ func TestASaleCrossesASlowLink(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOwedMarkCrossesASlowLink(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2100 * time.Millisecond, 4300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx, w := newLedger(), t.Context(), mirrored(t)
+			w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+			time.Sleep(time.Hour)
+			old, far := w.snapshot(t), ledgerAllFar{ledgerFar{l, roundTrip}}
+			must(w.Pay(ctx, far, stranger, 1, wages))
+			wantErrorIs(t, w.store.SendOwedMarks(ctx, far), nil)
+			copied := old()
+			check(copied.store.LookForLaterCopy(ctx, l))
+			wantErrorIs(t, must(copied.Balance()).Err(), wallet.ErrStale)
+		})
+	}
+}
