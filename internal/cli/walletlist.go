@@ -187,9 +187,11 @@ func checkOutcomesFile(path string) error {
 	return err
 }
 
+var errLinesPending = fmt.Errorf("an earlier run has a payment for some lines (%w)\nDo not pay them another way: run kestrel wallet status to finish it", wallet.ErrPending)
+
 // reportList writes the file of outcomes. If the wallet may have forgotten some, an earlier run's file may have receipts that it lacks, and is kept.
 func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, path string, dryRun, mayHaveForgotten bool) error {
-	b, paid, earlier := book{columns: outcomeColumns}, 0, 0
+	b, paid, earlier, pending := book{columns: outcomeColumns}, 0, 0, 0
 	for i, r := range results {
 		p, outcome, receipt := list.Payees[i], "unpaid", ""
 		switch result := (client.Result{Reason: r.Reason}); {
@@ -197,7 +199,9 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 			if outcome, receipt, paid = "paid", r.Receipt.String(), paid+1; r.Repeated {
 				earlier++
 			}
-		case r.Reason != 0 && !result.Final(), mayHaveForgotten:
+		case r.Reason != 0 && !result.Final():
+			outcome, pending = "not yet known", pending+1
+		case mayHaveForgotten:
 			outcome = "not yet known"
 		}
 		if r.OtherList != "" {
@@ -207,7 +211,10 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 	}
 	summary := map[string]any{"lines": len(results), "total": money.JSONAmountOf(list.Total), "paid": paid, "paid_earlier": earlier}
 	text := fmt.Sprintf("The list has %s, which add up to %d minor units.", plural(len(results), "line"), list.Total)
-	if dryRun {
+	if dryRun && pending > 0 {
+		summary["not_yet_known"] = pending
+		return errors.Join(errLinesPending, out.print(summary, "%s %d are paid already, and %d more may be. This was a dry run, and paid nothing.", text, paid, pending))
+	} else if dryRun {
 		return out.print(summary, "%s %d are paid already. This was a dry run, and paid nothing.", text, paid)
 	}
 	if earlier == len(results) {
