@@ -36,3 +36,7 @@ That call cannot tell those answers from a slow link's, and a single pause betwe
 
 `TestACopyThatIsPausedAsASlowLookAsksAgainPaysNoKeyAgain`, `TestNoCallGoesByOldAnswersToQuestionsFromBeforeItCame` and `TestAMarkThatFollowsASlowLookHidesNoOtherCopys` fail without the fix.
 `TestAStoreWhoseLooksAreAllSlowPaysItsKeys` passes with it and without. On real processes, none of 19 runs now paid again, and 2 of 5 without the fix.
+
+## The attack
+
+The change was read for a call that goes by an old look, and none was found beyond the one above. No process was paused. The two copies that were raced for [2463](2463-no-mark-crosses-a-slow-link.md) sold nothing twice.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `TestAPostWhoseMarkFailedLeavesNoSaleForATillToReport` and `TestAPostLeavesATillItsRepeat` fail if a post is a plain `Take`. The script that showed it now passes on real processes.
+
+## The attack
+
+The change was read, and the script was run again on real processes: two posts that were cut off were reported only by their requests. Nothing new was tried or found.

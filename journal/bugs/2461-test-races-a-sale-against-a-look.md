@@ -14,3 +14,5 @@ Both answers are true, and neither hands anything over.
 ## Fix
 
 The test lets an overtaken sale give either. It now also repeats a sale that says to try again, so that every overtaken sale must end as doubtful, and every other must succeed. Its times and faults are the same.
+
+A second reader found it as strict: no sale may succeed while its mark is stuck, and the new repeat checks more. It passed 300 runs under `-race`.

@@ -21,3 +21,7 @@ While some `PayList` gets 429 in every five seconds, a corrected list is told to
 ## Tests
 
 `TestAListWhoseRepeatsArePutOffIsNotTakenForAbandoned` fails without the fix. The script that showed it now has all five lists paid on real processes.
+
+## The attack
+
+The change was read for a way to pay a list twice, and none was found: it only turns a refusal into "try again". The script was run again on real processes, and all five lists were paid.

@@ -28,3 +28,12 @@ A payment is still reported before a slow mark has arrived ([1000](1000-machine-
 ## Tests
 
 `TestASaleCrossesASlowLink` and `TestAnOwedMarkCrossesASlowLink` fail without the fix. On real processes, the command and the service sold over round trips of 2 s and 3 s, and the service over 4 s. The script that paid twice passes at 1.6 s and 3 s.
+
+## The attack
+
+On real processes, one copy sold over round trips of 2 s while another sold the same receipt over a fast link, at 24 moments. Exactly one sold each time. Ctrl-C ended `wallet receive` within 0.1 s at six moments, and a repeat sold once.
+When all nodes were paused amid a slow mark, the service answered after 24 s and the command after 34 s.
+
+Over round trips of 3 s, the service's sale needed more than one call, and a service that owed a mark took 17 to 37 s to stop on SIGTERM.
+Over 4 s, `wallet receive` failed twice in a row with its default timeout, where 1bac1a95, whose sale does not wait like this, took 16 s. A longer default was not chosen: it would move the limit, and lengthen waits in an outage.
+`TestACommandSellsOverRoundTripsOfFourSeconds` is expected to fail. With round trips of 3.1 s it passes, as the real command does at 3 s.
