@@ -75,7 +75,11 @@ func TestManyCallersShareTheirPings(t *testing.T) {
 }
 
 func TestLargePingsDoNotPileUpForAPeerThatIsHeldUp(t *testing.T) {
-	b, goOn := newTestbed(t), make(chan struct{})
+	wantNoPileOfPings(t, newTestbed(t))
+}
+
+func wantNoPileOfPings(t *testing.T, b *testbed) {
+	goOn := make(chan struct{})
 	coordinator := b.start(coordinatorA)
 	shard := b.start(shardA, func(t *Transport) {
 		deliver := t.config.Deliver

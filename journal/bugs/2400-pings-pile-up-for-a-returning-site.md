@@ -36,3 +36,9 @@ In the first second of a cut, the check's own client may pick the cut sites five
 
 `TestLargePingsDoNotPileUpForAPeerThatIsHeldUp` counts six pings without the fix, and one with it.
 `TestAPeerThatWasSilentIsReachedOnlyOnceItAnswersALargePing` shows that a knock proves nothing, and that a missed ping is not the last.
+
+## The attack
+
+Two sites of a real cluster were paused under the status, and resumed. The next status took under a second or so. It could still name ways as broken, too soon for a ping to have timed out, and a second later it was healthy.
+A way that drops only large packets was only read: no knock's answer has the size of a ping's. Nothing was found.
+`TestPingsDoNotPileUpBelowLevel2` is expected to fail, and counts six pings.

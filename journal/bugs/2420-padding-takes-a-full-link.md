@@ -44,3 +44,8 @@ While a busy node's link is full, its cold connections stay cold. A failover in 
 ## Tests
 
 `TestABusyNodePadsNothingWhileItsLinkIsFull`. `TestABurstEvictsNobody` is unchanged.
+
+## The attack
+
+It was only read, and nothing was found. Only the watcher touches the new counts, and the pause ends by itself.
+A path whose round trip stays 20 ms over its least, with no queue, would keep a busy node from padding. That was not measured.

@@ -20,10 +20,15 @@ One that an earlier release dated ahead is passed over, and is retired as its su
 ## Cost
 
 - A clock that is behind was refused if it said less than the present authority's first day. Now it is refused only if it also says less than 2026. Otherwise the new authority expires that much sooner, and can be rotated or replaced again.
-- Two successors that are made from the same `ca.pem` have the same date, so `unpack` cannot order them. That takes an old copy of `ca.pem`, and was so already in an authority's first days.
+- Two successors that are made from the same `ca.pem` have the same date, so `unpack` orders them by their ends ([2540](2540-two-successors-of-one-authority.md)).
 - An earlier release's `unpack` refuses the bundle that retires an authority which is dated ahead.
 
 ## Tests
 
 `TestAnAuthorityMadeUnderAClockThatIsAheadCanBeUsed` and `TestAnAuthorityThatAnEarlierReleaseDatedAheadCanBeReplaced` failed before.
 The three real cases now hold. `init`, `begin` and `replace` under the wrong clock were also taken on to a finished rotation and a mint, as were the three cases with the wrong step taken by the program from before the fix.
+
+## The attack
+
+A rotation on real processes held, also with nodes and `unpack` of 1bac1a95. Both programs refused the bundles of earlier steps. `begin` under a clock 200 days behind changed nothing.
+An old copy of `ca.pem` showed [2540](2540-two-successors-of-one-authority.md). A reading found no other use of first dates that the fix upsets.

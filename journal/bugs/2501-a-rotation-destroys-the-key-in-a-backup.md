@@ -17,3 +17,7 @@ The key in service gets its proper name before a next one is written. `credentia
 ## Test
 
 `TestTheCopyOfOfflineFromARotationsFirstStepStaysGood` failed without either half. The real case now holds.
+
+## The attack
+
+The copy from after `begin` issued a credential after a real rotation, also in a cluster of 1bac1a95. The other readers of the key's file were only read. Nothing was found.

@@ -96,6 +96,14 @@ func TestAnAuthorityThatAnEarlierReleaseDatedAheadCanBeReplaced(t *testing.T) {
 	wantInOrder(t, old.Trust(), begun, again, again.Reissue(), again.Reissue().Finish())
 }
 
+// Bug 2540.
+func TestTwoSuccessorsFromCopiesOfOneTrustAreInOrder(t *testing.T) {
+	old := made(t, today.Add(-year), byInit).Trust()
+	first, second := old.Begin(made(t, today, old.Successor)), old.Begin(made(t, today.Add(time.Hour), old.Successor))
+	wantInOrder(t, old, first, second, second.Reissue(), second.Reissue().Finish())
+	wantInOrder(t, old, first, first.Reissue(), first.Reissue().Finish(), second.Reissue().Finish())
+}
+
 func TestNoSuccessorIsMadeUnderAClockThatHasBeenReset(t *testing.T) {
 	trust := made(t, today, byInit).Trust()
 	synctest.Test(t, func(t *testing.T) {

@@ -172,5 +172,8 @@ func (t Trust) Precedes(other Trust) bool {
 	if slices.ContainsFunc(t.retired, other.newest().Equal) { // whatever its date, which may have been ahead
 		return false
 	}
+	if ours, theirs := t.newest(), other.newest(); len(t.retired) == len(other.retired) && ours.NotBefore.Equal(theirs.NotBefore) && ours.NotAfter.Before(theirs.NotAfter) {
+		return true // both follow copies of one ca.pem, so only their ends tell which was made first
+	}
 	return len(t.retired) < len(other.retired) || t.active[0].NotBefore.Before(other.active[0].NotBefore) || t.newest().NotBefore.Before(other.newest().NotBefore)
 }
