@@ -810,4 +810,6 @@ The readers judged these from the changes, and ran few of them.
 | `TestARestoredClusterOpensWithNoLead`, `foundRestoredCoordinator`, `TestNoTimeLockOpensEarlyAfterARestore`, `TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch`, `TestTrapB3OnlyOneBuildOfALedgerIsEverFetched`, and the founding's tests | They follow the opening time into `first-checkpoint`, and a restore's date to the end of its span (2140). | As strict. |
 | the simulator's `--restore`, in `TestADisasterAmidFaultsIsRestored` | It keeps the level, as the program does (2140). | Weaker alone, since nothing then restored at level 2. As strict with the reader's `TestADisasterAtTheNewestLevelIsRestored`. |
 | `TestMarksKeepTheirBytes` | A first sale sends two marks, so it lists four ids (2000). | The ids are those of 18159168. It no longer pinned their order, so the reader added that, which a third found stricter. |
-| the simulator's operator, `vouchWhereDue` | It also vouches beside a replica whose damaged log has cost it its promises ([2063](bugs/2063-simulated-operator-overlooks-a-lost-log.md)). | The old model was wrong: F3 allows that wait. The first form was too lax, and was narrowed as the reader asked. |
+| the simulator's operator, `vouchWhereDue` | It also vouches beside a replica whose damaged log has cost it its promises ([2063](bugs/2063-simulated-operator-overlooks-a-lost-log.md)). | The old model was wrong: F3 allows that wait. The first form was too lax, and was narrowed as the reader asked. Another reader found that form as strict as the promises demand. |
+| `TestEachPaymentGetsItsOwnAnswerThoughQueuesFill` | It once missed the planted bug `dropped-probe` by chance. A new first scene fills every queue just before a probe. | Stricter. The 40 old scenes and the check are unchanged. The new scene alone caught the bug in 500 of 500 seeds, and passed 500 of 500 without it. |
+| `TestACopyThatIsPausedAsASlowLookAsksAgainPaysNoKeyAgain` | Now an ordinary test (2340). | Its body is unchanged. |

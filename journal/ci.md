@@ -291,7 +291,7 @@ The first panicked, and now reports the same error as a failure. The step `stall
 
 - The wallet's tests under the race detector, by [bug 2061](bugs/2061-spare-look-queues-behind-a-mark.md), which is mended.
 - One of the simulator's 480 seeds, by [bug 2062](bugs/2062-leads-return-to-a-lossy-site.md), which is open. Later trees draw other seeds, so their passing does not show that it has gone.
-- The independent plan `spare,unseen`. As two sites returned from being cut off, 28 payments waited up to 2.2 s. Syncs took up to 344 ms then, and others took 40% of its cores. We did not trace it further, and changed nothing.
+- The independent plan `spare,unseen`. As two sites returned from being cut off, 28 payments waited up to 2.2 s. Syncs took up to 344 ms then, and others took 40% of its cores. That was [bug 2400](bugs/2400-pings-pile-up-for-a-returning-site.md).
 
 At da506578, one of the 480 seeds of that tree failed, by [a fault of the simulator](bugs/2063-simulated-operator-overlooks-a-lost-log.md). Its full run was stopped for the mend. With the mend's first form, 1,200 fresh seeds from 2063000000 passed.
 
@@ -299,10 +299,10 @@ At da506578, one of the 480 seeds of that tree failed, by [a fault of the simula
 
 | job | runs | failure |
 |---|---|---|
-| `independent spare,unseen` | both | Payments missed two seconds. |
-| `race wallet` | first | `TestALookGoesBesideAMarkThatIsFailing` depended on the schedule. |
-| `stalls` | first | `TestABurstEvictsNobody` took 3,006 ms, against 3,000. |
-| `TestAClusterIsRestoredFromS3AfterARotationOfItsAuthority` | second | The rotation waited in vain for the auditor. |
+| `independent spare,unseen` | both | Payments missed two seconds, by bug 2400. The independent plans also had five cores, where their README asks for six. They now have eight, like the timed tests. |
+| `race wallet` | first | `TestALookGoesBesideAMarkThatIsFailing` depended on the schedule (bug 2461). |
+| `stalls` | first | `TestABurstEvictsNobody` took 3,006 ms, against 3,000. Mending bug 2420 saves 0.2 s. The link allows no less than about 2.35 s, so a pause of 0.4 s still fails it. It now shares its cores with no other cluster. |
+| `TestAClusterIsRestoredFromS3AfterARotationOfItsAuthority` | second | The rotation waited in vain for the auditor, by bug 2440. |
 | `planted` | second | The test of `dropped-probe` missed it. It had needed a probe to fall in one tick by chance. It now also makes that happen, and caught the bug with each of 500 seeds. |
 
 ## The race detector aborts

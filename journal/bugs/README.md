@@ -582,6 +582,15 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2280](2280-look-ends-with-old-answers.md) | A copy that is paused in a look trusts its old answers | mended |
 | [2300](2300-a-refunds-search-holds-up-its-owner.md) | A refund's search holds up its owner's other calls | mended |
 | [2320](2320-backup-believes-a-replaced-identity.md) | A backup counts an identity that has lost its vote | mended |
-| [2340](2340-second-round-of-a-look-is-trusted.md) | A look trusts its second answers, however old they are | open |
+| [2340](2340-second-round-of-a-look-is-trusted.md) | A look trusts its second answers, however old they are | mended |
+| [2400](2400-pings-pile-up-for-a-returning-site.md) | Pings pile up for sites that are cut off, and stall payments at their return | mended from level 2 |
+| [2420](2420-padding-takes-a-full-link.md) | Padding takes a part of a link that a burst has filled | mended |
+| [2440](2440-rotation-waits-for-a-caller-that-has-switched.md) | A rotation waits for ever for a caller that uses its new credential | mended |
+| [2460](2460-failed-post-leaves-a-sale-to-a-till.md) | A post that is cut off leaves its sale for a till to report again | mended |
+| [2461](2461-test-races-a-sale-against-a-look.md) | A test takes one of two true answers for granted | mended |
+| [2462](2462-waiting-lists-shut-out-the-repeat.md) | Lists that wait shut out the repeat that they wait for | mended |
+| [2463](2463-no-mark-crosses-a-slow-link.md) | No mark crosses a slow link | mended |
 | [2490](2490-base-dated-ahead-holds-up-the-next.md) | A base that is dated ahead holds up the next | mended |
 | [2491](2491-restore-revives-a-called-off-group.md) | A restore revives a group that was called off | mended |
+| [2500](2500-an-authority-that-is-dated-ahead.md) | An authority that is dated ahead can be neither used nor replaced | mended |
+| [2501](2501-a-rotation-destroys-the-key-in-a-backup.md) | A rotation destroys the key in a backup of `offline/` | mended |

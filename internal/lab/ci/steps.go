@@ -26,7 +26,7 @@ const loadCores = 4
 
 // These are the cores that a job has to itself, when it judges waits by the clock.
 const (
-	timedCores, independentCores  = 8, 5
+	timedCores, independentCores  = 8, 8
 	stallsCores, coresPerCluster  = 12, 3
 	accidentsCores, coresPerScene = 6, 2
 )
@@ -39,6 +39,9 @@ var loadedPackages = []string{"internal/lab/attack", "internal/lab/bench", "inte
 var parts = map[string][]string{
 	"TestTwoSecondsHoldInTheMiddleOfAMove": {"two-sites", "one-process", "hand-over"},
 }
+
+// apart names the tests of the step "stalls" that have no slack for other clusters on their cores, and so are timed jobs of their own.
+var apart = []string{"TestABurstEvictsNobody"}
 
 // A planner makes jobs.
 type planner struct {
@@ -59,7 +62,8 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 	}
 	type group struct {
 		use
-		dir string
+		dir   string
+		alone string // the test that has the group to itself, if one does
 	}
 	var groups []group
 	names := map[group][]string{}
@@ -68,9 +72,11 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 			continue
 		}
 		for _, u := range t.uses {
-			g := group{u, t.dir}
+			g := group{use: u, dir: t.dir}
 			if u.step == "tests" {
 				g.dir = "..."
+			} else if u.step == "stalls" && slices.Contains(apart, t.name) {
+				g.alone = t.name
 			}
 			if names[g] == nil {
 				groups = append(groups, g)
@@ -83,7 +89,7 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 		case "tests":
 			jobs = append(jobs, p.readmeCommand())
 		case "race", "stalls", "accidents": // these are short, or run in parallel by themselves
-			jobs = append(jobs, p.testJob(g.use, g.dir, "", "^("+strings.Join(names[g], "|")+")$"))
+			jobs = append(jobs, p.testJob(g.use, g.dir, g.alone, "^("+strings.Join(names[g], "|")+")$"))
 		default:
 			for _, name := range names[g] {
 				jobs = append(jobs, p.partsOf(g.use, g.dir, name)...)
@@ -156,6 +162,9 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 	case "stalls":
 		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(min(len(p.cpus), stallsCores)/coresPerCluster, 1)))
 		j.lane, j.cores, j.lacks = quiet, stallsCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))
+		if slices.Contains(apart, name) {
+			j.cores = timedCores
+		}
 	}
 	return j
 }
