@@ -15,6 +15,10 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - Each probe of the archive drops a whole volume from the page cache.
 - With the client's defaults, one burst on saturated cores took 24 s and two took 5.5 s, against 4.6 s without them. Nobody traced it.
 - Go 1.26's race detector [can crash](ci.md#the-race-detector-aborts) in a test. Go 1.27 mends that, and needs a full round of tests.
+- A job's ten-second waits go by the wall clock of the map's leader, so a new leader with a wrong clock may skip one. Calling off `add-validator` may remove a site's last ready validator.
+- Seen once, on busy cores: the status said that payments were being refused just after a drain beside two wrong clocks. A move beside the loss of two sites once cost 2.9 s while the disk was busy.
+- The independent check's client can pick cut sites five or six times running, with a doubling pause. By a rough model, that misses two seconds in one cut of two sites in a hundred (2400).
+- Beside a lost or damaged disk the simulator's operator vouches within a second, even if three others are proven. That would hide a replica with anchors in memory that is needlessly unproven (2063).
 
 ## Operators' tools
 
@@ -35,6 +39,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - No base with volumes has been resumed by a tester on real processes (1721).
 - A cure for 901 and the lost succession passed their tests, but refused the released `restore build --supply`. It was not kept.
 - Nobody has killed `anchors` half way, or upgraded under a real systemd.
+- `restore build` puts in use a coin key that was added and never activated, and does not say so. While its coordinators wait for a build's date, the status asks for three sites, and does not give the date.
+- Each seen once: after the map's replicas restart, the status says "no base yet" of a silent backup that has one. A map's replica that slept through `refound-map` and a rotation exits with 1 for ever.
 
 ## Clients
 
@@ -50,6 +56,9 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A kill between removing a list's note of its wait and sending its refusal may let the repeat be paid. A list that is repeated while a device's unsigned payment holds its coins holds up new lists (2240).
 - While the archive with a sale's outcome is away, its refund is told to try again (2220).
 - One order got 503 for over 90 s under a saturated limit.
+- Each seen once: `"dryRun": null` pays the list, `"deviceKey": null` makes an owner whose key the bank holds, and a release to oneself prints as a capture.
+- `pay.mjs` ends each call after 2 s, so it should never pay over round trips above 0.7 s. A pending payment's error may pass the 8 KiB that some gRPC clients allow for trailers.
+- The shop's `GET /orders/REF` and `wallet request REF` show a sale as paid while its mark waits, and a repeat of the receipt then sells too.
 
 ## Fixes that nobody has attacked in their last form
 

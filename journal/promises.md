@@ -1,13 +1,34 @@
 # The promises, and how each last fared
 
-2027-01-09. Current.
+2027-01-10. Current.
 
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `4736fa4f`
+
+**This is the latest check of all three parts.** It came before the fixes numbered from 2340 on, and has the ids of the check of `1bac1a95`. Three outside tests made nine finds: five in the wallet and its service, four in the operator's tools, and none in the core.
+One paid a key twice, from a machine that was put back after its marks had failed to cross a slow link. One destroyed an authority's key.
+
+The core's record has about 50 random plans of changes beside kills, pauses, cuts, wipes and power cuts, at 8 to 40 stories a second, at level 2 and with mixed releases.
+**No checked run lost a confirmed payment, spent a coin twice or changed a final answer.** Four runs were spoilt by the rig and not checked, among them the one of revocations. The machine's load passed 300, so few bounds of time were judged.
+
+| promises | verdict | note |
+|---|---|---|
+| B1 to B7, B9, S1 to S9, S12, F1, F2, F4, F8, F13, W2 to W5, W7, C1, C2, A1, PR11 | kept | Real pruning gave 28,708 answers of "too old", and none early. |
+| B8, C3 to C6, C7, C9, F7, F10 to F12, F14 | kept in part | No clone, and no fork of the map. |
+| W1 | kept on free cores | Two payments took 2.0 and 2.6 s with three clusters on six cores. That was not traced. |
+| A2 | **missed once** | On those cores the status was critical once while payments settled. That was not traced, or repeated. |
+| WL1, WL4, WL6 to WL9, SV1, SV3, SV6, RT1 to RT3, RT5, I2 | kept | Separate books agreed for 1,851 keys through 19 faults. SV8 and SV9 were tried in part. |
+| WL2, F9 for sales | **broken** | Bug 2463. |
+| SV2, WL3 | **broken** | Bugs 2460 and 2462, and a dry run that hid pending lines. |
+| RS1, U2 | kept | Seven restores with claims. BK2 to BK4, RS2, RS5, RS9, U7, CT1, CT4 and SE5 were tried in part. |
+| BK1, BK5, RS4, RS8, CT3, CT5 | **broken** | Bugs 2490, 2491, 2500 and 2501. |
+| all others | not tried | |
+
 ## The check of `18159168`
 
-**This is the latest check of all three parts.** It came before the fixes numbered from 1800 to 1803 and from 2000 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eight in the wallet and issuer, four in the core and its client, and three in the operator's tools.
+It came before the fixes numbered from 1800 to 1803 and from 2000 on, and has the ids of the check of `1bac1a95`. Three outside tests made 15 finds: eight in the wallet and issuer, four in the core and its client, and three in the operator's tools.
 Two of them paid a key twice, from a running old copy of a wallet. One stopped all payments while every archive was away.
 
 The core's record has about 205,000 confirmed payments from 22 runs, at levels 1 and 2, mostly at 10 to 50 stories a second. Its faults included clocks that were stepped under running nodes, full disks, failed and slow system calls, rot and flipped bits, but no power cut.
