@@ -18,6 +18,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A job's ten-second waits go by the wall clock of the map's leader, so a new leader with a wrong clock may skip one. Calling off `add-validator` may remove a site's last ready validator.
 - Seen once, on busy cores: the status said that payments were being refused just after a drain beside two wrong clocks. A move beside the loss of two sites once cost 2.9 s while the disk was busy.
 - The independent check's client can pick cut sites five or six times running, with a doubling pause. By a rough model, that misses two seconds in one cut of two sites in a hundred (2400).
+- A path whose round trip stays 20 ms over its least, with no queue, would keep a busy node from padding (2420). Just after two paused sites resume, the status may name broken ways for a second (2400).
 - Beside a lost or damaged disk the simulator's operator vouches within a second, even if three others are proven. That would hide a replica with anchors in memory that is needlessly unproven (2063).
 
 ## Operators' tools
@@ -61,6 +62,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - The shop's `GET /orders/REF` and `wallet request REF` show a sale as paid while its mark waits, and a repeat of the receipt then sells too.
 
 ## Fixes that nobody has attacked in their last form
+
+The fixes for 2340, 2420 and 2440 were only read by their attackers. Those for 2520 and 2540 had no second reader.
 
 The fixes for 1802, 1901, 2001, 2060, 2061, 2103, 2104, 2161, 2162, 2181, 2200 and 2240 were only read, or had only their own cases run again. Those for 2201 and 2300 had no second reader. Those from 1600 to 1767 were mostly only read.
 

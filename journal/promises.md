@@ -21,7 +21,7 @@ The core's record has about 50 random plans of changes beside kills, pauses, cut
 | A2 | **missed once** | On those cores the status was critical once while payments settled. That was not traced, or repeated. |
 | WL1, WL4, WL6 to WL9, SV1, SV3, SV6, RT1 to RT3, RT5, I2 | kept | Separate books agreed for 1,851 keys through 19 faults. SV8 and SV9 were tried in part. |
 | WL2, F9 for sales | **broken** | Bug 2463. |
-| SV2, WL3 | **broken** | Bugs 2460 and 2462, and a dry run that hid pending lines. |
+| SV2, WL3 | **broken** | Bugs 2460, 2462 and 2520. |
 | RS1, U2 | kept | Seven restores with claims. BK2 to BK4, RS2, RS5, RS9, U7, CT1, CT4 and SE5 were tried in part. |
 | BK1, BK5, RS4, RS8, CT3, CT5 | **broken** | Bugs 2490, 2491, 2500 and 2501. |
 | all others | not tried | |

@@ -589,8 +589,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2460](2460-failed-post-leaves-a-sale-to-a-till.md) | A post that is cut off leaves its sale for a till to report again | mended |
 | [2461](2461-test-races-a-sale-against-a-look.md) | A test takes one of two true answers for granted | mended |
 | [2462](2462-waiting-lists-shut-out-the-repeat.md) | Lists that wait shut out the repeat that they wait for | mended |
-| [2463](2463-no-mark-crosses-a-slow-link.md) | No mark crosses a slow link | mended |
+| [2463](2463-no-mark-crosses-a-slow-link.md) | No mark crosses a slow link | mended in part |
 | [2490](2490-base-dated-ahead-holds-up-the-next.md) | A base that is dated ahead holds up the next | mended |
 | [2491](2491-restore-revives-a-called-off-group.md) | A restore revives a group that was called off | mended |
 | [2500](2500-an-authority-that-is-dated-ahead.md) | An authority that is dated ahead can be neither used nor replaced | mended |
 | [2501](2501-a-rotation-destroys-the-key-in-a-backup.md) | A rotation destroys the key in a backup of `offline/` | mended |
+| [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
+| [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
