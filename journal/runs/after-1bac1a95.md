@@ -50,6 +50,19 @@ The same two cases at 4736fa4f, without IFMA. No answer was wrong.
 | `two-sites` | 1bac1a95 | 250, 258, 253 | 1,168, 1,235, 1,177 | 63.1, 69.5, 67.2 |
 | | 4736fa4f | 320, 280, 288 | 1,355, 1,228, 1,516 | 79.1, 69.9, 74.2 |
 
+## With the fixes up to 2540
+
+2027-01-10. The case `two-sites` at 8189f56c, without IFMA, in turn with two earlier commits. No answer was wrong.
+
+| commit | median wait, ms | longest wait, ms | processor time, µs | cores that the host took |
+|---|---|---|---|---|
+| 1bac1a95 | 285, 258, 259 | 1,121, 1,054, 1,187 | 74.4, 68.7, 66.0 | 1.0, 0.5, 0.0 |
+| 8189f56c | 547, 307, 298 | **2,401**, 1,495, 1,368 | 87.6, 79.6, 72.5 | 1.5, 0.5, 0.0 |
+| 4736fa4f | 357, 322, 302, 301, 302, 294 | 1,753, 1,327, 1,352, 1,340, 1,188, 1,208 | 82.8, 78.1, 74.3, 76.3, 73.4, 74.9 | 0.1, 0.4, 0.0, 0.1, 0.0, 0.1 |
+| 8189f56c again | 288, 314, 301, 298, 282, 299 | 1,520, 1,372, 1,407, 1,203, 1,381, 1,363 | 76.1, 81.1, 77.3, 71.6, 73.0, 77.7 | 0.2, 1.0, 0.6, 0.0, 0.0, 0.0 |
+
+The fixes since 4736fa4f cost nothing that these runs can show. In the run that missed, 18,215 payments took over two seconds, as the two sites returned. We infer that cores were short, and did not trace it.
+
 ## Other faults and changes
 
     kestrel-lab faults --rate 170000 --site-mbit 1224 --only CASE
