@@ -305,6 +305,10 @@ At da506578, one of the 480 seeds of that tree failed, by [a fault of the simula
 | `TestAClusterIsRestoredFromS3AfterARotationOfItsAuthority` | second | The rotation waited in vain for the auditor, by bug 2440. |
 | `planted` | second | The test of `dropped-probe` missed it. It had needed a probe to fall in one tick by chance. It now also makes that happen, and caught the bug with each of 500 seeds. |
 
+**The full run at 8e14bf04** passed, in 2,659 s, with seed 328501172. It shared the machine for its first quarter of an hour, and came before the fixes of 2520 and 2540.
+At b9f61d86 the simulator ran 3,300 fresh seeds from 2540000000, and 1,700 at level 2 from 2540100000. One failed, by [bug 2560](bugs/2560-noisy-hosts-build-a-backlog.md), which is open.
+Three passing runs in a row have not been made, and the step `faults` is still off. The thin uplink's test has little slack: it takes 40 s of its 45.
+
 ## The race detector aborts
 
 2027-01-09. **Cause.** It is a fault of Go 1.26's runtime, probably [issue 78156](https://github.com/golang/go/issues/78156). All timers of a `synctest` bubble share one state of the race detector, which only one thread may use.

@@ -13,6 +13,9 @@ One paid a key twice, from a machine that was put back after its marks had faile
 The core's record has about 50 random plans of changes beside kills, pauses, cuts, wipes and power cuts, at 8 to 40 stories a second, at level 2 and with mixed releases.
 **No checked run lost a confirmed payment, spent a coin twice or changed a final answer.** Four runs were spoilt by the rig and not checked, among them the one of revocations. The machine's load passed 300, so few bounds of time were judged.
 
+The core's check was repeated on the final product code, b9f61d86, in eight runs with about 43,000 confirmed payments. None broke a rule of safety, and seven held wholly.
+In the eighth a new replica of the map exited, since the rig was overwriting its cluster file. With the rig mended, that run **missed A2**: the status said "No majority" as two sites vanished amid a move, while payments settled within two seconds. It was not traced.
+
 | promises | verdict | note |
 |---|---|---|
 | B1 to B7, B9, S1 to S9, S12, F1, F2, F4, F8, F13, W2 to W5, W7, C1, C2, A1, PR11 | kept | Real pruning gave 28,708 answers of "too old", and none early. |

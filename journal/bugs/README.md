@@ -596,3 +596,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2501](2501-a-rotation-destroys-the-key-in-a-backup.md) | A rotation destroys the key in a backup of `offline/` | mended |
 | [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
+| [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
