@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -20,8 +19,8 @@ import (
 const (
 	// maxQueuedBytes bounds one validator's requests that wait. Further ones are dropped, and it turns to another checker.
 	maxQueuedBytes = 4 << 20
-	// longestWait is how long a request may wait. By then its validator has asked several others.
-	longestWait = timing.Repeat
+	// longestWait is how long a request may wait. Its validator would give it up before the answer came.
+	longestWait = giveUpAfter * 3 / 4
 	// backlogBytes is more than one core works off in a few milliseconds.
 	backlogBytes = 2 * protocol.MaxCheckBytes
 	// leastRequestBytes is what a request counts for at the least, in a queue and in a validator's share.

@@ -232,3 +232,25 @@ func TestTrapD2ATestPaymentIsAValidPaymentOnOneWay(t *testing.T) {
 		t.Errorf("the ways are %v", ways)
 	}
 }
+
+// Bug 3000. Every request that was over 300 ms late was copied, however busy the checkers were.
+func TestCheckersThatAreAllFarBehindAreSentAnEighthMoreAtMost(t *testing.T) {
+	r := newRig(t)
+	usual, sent := r.Latency, 0
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if from.Role == protocol.Checker {
+			return usual(from, to) + giveUpAfter/2
+		}
+		return usual(from, to)
+	}
+	r.load(5 * time.Second)
+	r.Filter = func(from, _ protocol.Node, frame []byte) bool {
+		if m, _ := protocol.Decode(frame); from == validator && len(m.(*protocol.Check).Payments) > 0 {
+			sent++
+		}
+		return true
+	}
+	if waits, _ := r.load(20 * time.Second); sent > len(waits)*9/8 {
+		t.Errorf("%d requests were sent %d times", len(waits), sent)
+	}
+}

@@ -16,7 +16,8 @@ import (
 // counts, and the validator keeps to whichever gave it. So a checker that is dead, hung or only slow costs one short wait.
 // The validator goes back to a better one once that has answered its pings promptly for a while.
 //
-// While a checker goes on answering, only one late request is copied at a time. All may be short of cores alike, and copies would add to that.
+// While a checker goes on answering, only one late request is copied at a time, and copies come from a budget of a tenth
+// of the requests. All may be short of cores alike, and copies would add to that.
 
 const (
 	// RequestBytes is how much a caller should gather for one request while more is to come. That is enough for
@@ -37,6 +38,8 @@ const (
 	leastDoubt, alarmTime = timing.Settle, time.Hour
 	// triesPerSite is how many checkers of one site a request goes to before it tries another site, since they may share a host.
 	triesPerSite = 2
+	// Each request earns 1/copyPrice of a copy. Up to savedCopies are kept, which is more than a failure leaves unanswered.
+	copyPrice, savedCopies = 10, 64
 )
 
 // A Client gets stamps for one validator.
@@ -49,6 +52,7 @@ type Client struct {
 	lost       bool // no checker has answered yet, or since a request was given up
 	requests   []*request
 	nextID     uint64
+	copyDebt   int // [copyPrice] for each copy, less one for each request
 	wake       time.Duration
 }
 
@@ -163,7 +167,7 @@ func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.S
 		c.nextID, whole.left = c.nextID+1, whole.left+1
 		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], madeAt: now, giveUpAt: now + giveUpAfter + 2*c.current.trip}
 		r.frame = c.env.Encode(&protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to]})
-		c.requests = append(c.requests, r)
+		c.requests, c.copyDebt = append(c.requests, r), max(c.copyDebt-1, 0)
 		c.ask(now, r, c.current)
 	}
 }
@@ -330,6 +334,7 @@ func (c *Client) Step() time.Duration {
 		}
 		if now >= c.copyDue(r) {
 			r.asked[len(r.asked)-1].late = true
+			c.copyDebt = min(c.copyDebt+copyPrice, savedCopies*copyPrice)
 			if next := c.best(r.asked); !slices.Contains(r.asked, c.current) {
 				c.ask(now, r, c.current)
 			} else {
@@ -349,6 +354,9 @@ func (c *Client) Step() time.Duration {
 
 // copyDue returns when a request is next to be copied.
 func (c *Client) copyDue(r *request) time.Duration {
+	if c.copyDebt > (savedCopies-1)*copyPrice { // only silence is worth a copy
+		return max(r.copyAt, r.asked[len(r.asked)-1].workingUntil) + trialEvery
+	}
 	if k := c.current; slices.Contains(r.asked, k) {
 		return max(r.copyAt, min(k.workingUntil, k.nextTrial, r.copyAt+trialEvery))
 	}

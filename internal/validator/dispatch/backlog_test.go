@@ -70,3 +70,27 @@ func TestALookUpIsNotRepeatedWhileItsShardAnswersEarlierOnes(t *testing.T) {
 		t.Errorf("%d look-ups took %d frames, and had %d replies", lookups, len(ids), b.replies)
 	}
 }
+
+// Bug 3000. The leader has answered once, and then takes seconds over the next payment.
+func TestASlowLeaderIsSentOneCallAgainInASecond(t *testing.T) {
+	const calls = 20
+	b, copies := newBench(t), 0
+	filter := b.Filter
+	b.Filter = func(from, to protocol.Node, frame []byte) bool {
+		if m, _ := protocol.Decode(frame); m.Kind() == protocol.KindSubmit && !isTrial(frame) {
+			copies += len(m.(*protocol.Submit).Swaps)
+		}
+		return filter(from, to, frame)
+	}
+	b.submit()
+	for i := range calls {
+		next := swap
+		next.Tag[4] = byte(i + 1)
+		b.host.Do(func() { b.d.Submit([]protocol.Swap{next}, func(int, protocol.Answer) {}, nil) })
+		b.Run(timing.Tick / 5)
+	}
+	b.hear(protocol.Node{Role: protocol.Coordinator}, &protocol.Answers{Replies: []protocol.Reply{swap.Reply(protocol.Confirmed)}})
+	if b.Run(timing.Settle); copies > 1+calls+2 {
+		t.Errorf("%d payments were sent %d times", 1+calls, copies)
+	}
+}
