@@ -22,7 +22,6 @@ type (
 	queue         = window.Queue[*request]
 	queuedPayment = window.Payment[*request]
 	flight        = window.Flight
-	queueVerdict  = window.Verdict
 )
 
 func newQueue(c *common) *queue {
@@ -58,16 +57,16 @@ const spendSlots = 1 << 12
 
 // enqueue queues new payments that have waited since the given time. While there is a backlog, one that wants the
 // same first coin as a recent one counts as younger by [Limits.StallAfter]. It could only be voted busy, and a flood of such would delay all others.
-func (in *intake) enqueue(since time.Duration, fresh []queuedPayment) {
+func (in *intake) enqueue(w waiter, since time.Duration, fresh []queuedPayment) {
 	if !in.queue.Holding() {
-		in.queue.Add(since, fresh)
+		in.queue.AddFrom(int(w), since, fresh)
 		return
 	}
 	if in.spends == nil {
 		in.spends = make([]spend, spendSlots)
 	}
 	var rivals []queuedPayment
-	in.queue.Add(since, slices.DeleteFunc(fresh, func(p queuedPayment) bool {
+	in.queue.AddFrom(int(w), since, slices.DeleteFunc(fresh, func(p queuedPayment) bool {
 		next := spend{binary.LittleEndian.Uint64(p.Item.swap.Inputs[0][8:]), binary.LittleEndian.Uint64(p.Item.swap.Tag[8:])}
 		last := &in.spends[next.coin%spendSlots]
 		if last.coin != next.coin || last.tag == next.tag {
@@ -110,6 +109,7 @@ func (rn *runner) takeDue() [2][]*request {
 		}
 		return req.retries > 0
 	})
+	rn.intake.grantCredit()
 	slices.SortFunc(retries, func(a, b *request) int { return a.rank.Compare(b.rank) })
 	return [2][]*request{retries, first}
 }
@@ -190,7 +190,7 @@ func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded)
 func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 	wait, on := in.queue.Wait(in.now)
 	m = protocol.Answers{Backlog: in.queue.Backlog(in.now), Full: in.shardsOn(on)}
-	if in.overload.Overloaded(in.now, wait, in.queue.Bytes()) {
+	if wait > timing.Failover { // only validators of an earlier release, which take no credit, let it grow so long
 		m.Wait = wait
 	}
 	if on&window.Log != 0 {

@@ -47,6 +47,16 @@ func addTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
 	}
 }
 
+// addTailsAndCount is [addTails] for a message that has since gained a count of bytes.
+func addTailsAndCount[T any](c *wire.Codec, items []T, tail func(*T) *Tail, count *int64) {
+	if c.Reading() || anyTail(items, tail) || *count != 0 {
+		c.Added(func(c *wire.Codec) { codeTails(c, items, tail) })
+	}
+	if c.Reading() || *count != 0 {
+		c.Added(func(c *wire.Codec) { wire.UpTo(c, count, MaxSent) })
+	}
+}
+
 func anyTail[T any](items []T, tail func(*T) *Tail) bool {
 	for i := range items {
 		if tail(&items[i]).Known() {

@@ -2,9 +2,6 @@ package pace
 
 import "time"
 
-// ShortWait is the wait to which a coordinator's queue is kept while it is overloaded. With less it would run dry, since its word is a round late.
-const ShortWait = 200 * time.Millisecond
-
 const (
 	// overloadAfter is how long a queue may go on growing while its wait is too long. A failover's or a burst's stops sooner.
 	overloadAfter = 1200 * time.Millisecond

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/validator/dispatch"
@@ -113,6 +112,7 @@ func (g *gateway) work() {
 	for i := range part.Jobs {
 		g.screen(&part.Jobs[i])
 	}
+	g.queue.Passed(part.Payments - (len(g.batch) - before))
 	rate := g.cluster.plan.verifiedRate / float64(g.cluster.plan.layout.Validators*protocol.Sites)
 	g.verifying = true
 	g.after(times(time.Second, float64(len(g.batch)-before)/rate), func() {
@@ -132,12 +132,9 @@ func (g *gateway) screen(j *intake.Job) {
 	}
 	r := j.Request.(*request)
 	for i := j.From; i < j.To; i++ {
-		switch refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); {
-		case refusal != 0:
+		if refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); refusal != 0 {
 			r.Refuse(i, intake.Reasons[refusal])
-		case j.TurnsAway(g.dispatcher.Shed(r.swaps[i]), g.cluster.Rand.Float64):
-			r.Refuse(i, api.Reason_REASON_OVERLOADED)
-		default:
+		} else {
 			g.batch = append(g.batch, ticket{j, i})
 		}
 	}
@@ -151,6 +148,7 @@ func (g *gateway) submit() {
 		swaps[i] = *t.request().swaps[t.index]
 	}
 	g.batch = nil
+	g.queue.Passed(len(tickets))
 	age := func(t ticket) time.Duration { return t.request().age + g.cluster.wall().Sub(t.job.Arrived) }
 	intake.ByAge(swaps, tickets, age, func(swaps []protocol.Swap, tickets []ticket, age time.Duration) {
 		payments := make([][]byte, len(tickets))

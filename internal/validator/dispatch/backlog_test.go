@@ -33,20 +33,6 @@ func TestANewLeaderIsSentAWholeBacklogOldestFirst(t *testing.T) {
 	}
 }
 
-func TestAQueueForOneShardHasNoOtherPaymentRefused(t *testing.T) {
-	for full, refused := range map[uint16]bool{0: true, 1: false} {
-		b := newBench(t)
-		b.submit()
-		for wait := time.Second; wait < 3*time.Second; wait += timing.Tick {
-			b.hear(protocol.Node{Role: protocol.Coordinator}, &protocol.Answers{Wait: wait, Full: protocol.ShardSetOf(full)})
-			b.Run(timing.Tick)
-		}
-		if shed := b.d.Shed(&swap); (shed > 0) != refused {
-			t.Errorf("with a queue for shard %d, a payment at shard 0 is refused with the chance %v", full, shed)
-		}
-	}
-}
-
 func TestALookUpIsNotRepeatedWhileItsShardAnswersEarlierOnes(t *testing.T) {
 	const lookups = 10
 	b, shard := newBench(t), protocol.Node{Role: protocol.Shard}

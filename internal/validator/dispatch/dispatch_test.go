@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"encoding/binary"
 	"math"
 	"runtime"
 	"slices"
@@ -29,36 +28,6 @@ func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, d 
 		t.Fatal(err)
 	}
 	return w, host, d
-}
-
-func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
-	const each, step = 1000, 50 * time.Millisecond
-	w, host, d := start(t, 2)
-	var unsent [2][]protocol.Reply
-	offer := func(group uint16, answered int) {
-		swaps := make([]protocol.Swap, each)
-		for i := range swaps {
-			swaps[i].Tag[0], swaps[i].Expiry = byte(group)<<7, math.MaxInt64
-			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
-			unsent[group] = append(unsent[group], protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
-		}
-		d.Submit(swaps, func(int, protocol.Answer) {}, nil)
-		answers := &protocol.Answers{Replies: unsent[group][:answered]}
-		unsent[group] = unsent[group][answered:]
-		answers.Wait, answers.Full = step*time.Duration(len(unsent[group])/answered), protocol.ShardSetOf(0)
-		if err := d.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
-			t.Error(err)
-		}
-	}
-	for range 50 {
-		host.Do(func() { offer(0, each); offer(1, each/2) })
-		w.Run(step)
-	}
-	other := swap
-	other.Tag[0] = 1 << 7
-	if first, second := d.Shed(&swap), d.Shed(&other); first != 0 || second < 0.5 {
-		t.Errorf("the groups are spared %v and %v", first, second)
-	}
 }
 
 // One provider could otherwise stop a validator's loop, by sending one payment

@@ -27,10 +27,11 @@ import (
 type fakeCore struct {
 	lead atomic.Int64
 
-	stalled     atomic.Bool
-	asked       atomic.Bool       // for an outcome
-	shedPercent [2]atomic.Uint32  // by coordinator
-	audits      chan audit.Result // an audit fails if this is empty
+	stalled  atomic.Bool
+	asked    atomic.Bool    // for an outcome
+	refusing [2]atomic.Bool // by coordinator
+	noCredit atomic.Bool
+	audits   chan audit.Result // an audit fails if this is empty
 
 	mu       sync.Mutex
 	rejects  bool
@@ -90,7 +91,10 @@ func (c *fakeCore) Audit(reply func(audit.Result, error)) {
 	}
 }
 
-func (c *fakeCore) EarlyRefusal(*protocol.Swap) protocol.Answer {
+func (c *fakeCore) EarlyRefusal(swap *protocol.Swap) protocol.Answer {
+	if c.refusing[layout.HomeOf(&swap.Tag)].Load() {
+		return protocol.Overloaded
+	}
 	if c.stalled.Load() {
 		return protocol.ShardStalled
 	}
@@ -101,8 +105,11 @@ func (c *fakeCore) Flush() {}
 
 func (c *fakeCore) Postponement(time.Duration) time.Duration { return 0 }
 
-func (c *fakeCore) Shed(swap *protocol.Swap) float64 {
-	return float64(c.shedPercent[layout.HomeOf(&swap.Tag)].Load()) / 100
+func (c *fakeCore) Credit() int {
+	if c.noCredit.Load() {
+		return 0
+	}
+	return 1 << 30
 }
 
 var layout = protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2, PartBits: 4}

@@ -55,12 +55,16 @@ func (w *worker) askForStamps(groupSize, leastBytes int) {
 
 // joinStamps submits the swaps of those of a batch's payments that passed, once their stamps have come. The worker does not wait.
 func (w *worker) joinStamps(swaps []protocol.Swap, tickets []ticket, passed []bool) {
-	asked := w.stamps.asked
-	w.stamps.asked = nil
-	if slices.ContainsFunc(asked, func(a askedStamps) bool { return len(a.reply) == 0 }) {
-		go w.submitStamped(swaps, tickets, passed, asked)
-	} else {
+	asked, taken := w.stamps.asked, w.taken
+	w.stamps.asked, w.taken = nil, 0
+	submit := func() {
 		w.submitStamped(swaps, tickets, passed, asked)
+		w.queue.Passed(taken)
+	}
+	if slices.ContainsFunc(asked, func(a askedStamps) bool { return len(a.reply) == 0 }) {
+		go submit()
+	} else {
+		submit()
 	}
 }
 
