@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"math"
 	"runtime"
 	"slices"
 	"testing"
