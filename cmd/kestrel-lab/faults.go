@@ -56,7 +56,7 @@ The rows, and their cases:
 	f.workload = "payday"
 	flags.Lookup("workload").DefValue, flags.Lookup("duration").DefValue = f.workload, "0s"
 	flags.Lookup("brief").Usage = "print each run's timeline after its line"
-	for _, name := range []string{"fault", "change", "lose-sites", "dir", "json", "out", "then"} {
+	for _, name := range []string{"fault", "fault-for", "change", "lose-sites", "dir", "json", "out", "then"} {
 		flags.MarkHidden(name)
 	}
 	return cmd

@@ -30,8 +30,10 @@ The clocks must agree. It starts the nodes at once, saves its record when the lo
 and keeps the nodes running for the last audit, until it is interrupted. Give the records
 to "merge" with the generators', and the files in logs/ to its --logs.
 
-It makes the faults that "bench --help" lists down to partial-cut, and noisy. Here "the leader"
-is the machine that leads most, a second before the fault. There are three more:
+It makes the faults that "bench --help" lists down to partial-cut, noisy, and the last six. Here "the
+leader" is the machine that leads most, a second before the fault, and robbed-some robs one host in ten.
+Of overload and flood it only marks the time. For the first, give the generators the same list as their
+--faults. For the second, run one more generator with a --credential of its own. There are three more:
   starved   the leader shares its cores with eight busy loops a core
   kill-all  every node is killed at once, and starts again when the fault ends
   outside   nothing: it marks the time of a fault that you make, such as a slow disk

@@ -2,11 +2,14 @@ package local
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // childAttributes keeps Ctrl-C from reaching a node, and has the kernel kill it
@@ -38,4 +41,33 @@ func usageOf(pid int) (Usage, error) {
 		CPU: time.Duration(field(userTicks)+field(systemTicks)) * tick, ResidentBytes: field(residentPages) * int64(os.Getpagesize()),
 		WrittenBytes: count("write_bytes"), WriteCalls: count("syscw"),
 	}, nil
+}
+
+func confine(pid, cores int) error {
+	var allowed, kept unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for core := 0; kept.Count() < min(cores, allowed.Count()); core++ {
+		if allowed.IsSet(core) {
+			kept.Set(core)
+		}
+	}
+	// A thread that is not yet confined may start another meanwhile.
+	for done, more := map[int]bool{}, true; more; {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		if err != nil {
+			return err
+		}
+		more = false
+		for _, thread := range threads {
+			if id, _ := strconv.Atoi(thread.Name()); !done[id] {
+				if err := unix.SchedSetaffinity(id, &kept); err != nil && !errors.Is(err, unix.ESRCH) {
+					return err
+				}
+				done[id], more = true, true
+			}
+		}
+	}
+	return nil
 }

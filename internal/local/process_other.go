@@ -3,6 +3,7 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -24,3 +25,5 @@ func usageOf(pid int) (Usage, error) {
 	_, err = fmt.Sscanf(string(out), "%d %f:%f", &kibibytes, &minutes, &seconds)
 	return Usage{CPU: time.Duration((60*minutes + seconds) * float64(time.Second)), ResidentBytes: kibibytes << 10}, err
 }
+
+func confine(int, int) error { return errors.ErrUnsupported }

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/fault"
 )
 
 func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
@@ -18,5 +21,17 @@ func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
 	}
 	if !strings.Contains(fmt.Sprint(s.Marks), "lost sites") {
 		t.Errorf("the marks are %v", s.Marks)
+	}
+}
+
+func TestBallastIsInTheAuditAndAFloodersPaymentsAreCountedApart(t *testing.T) {
+	const coins, ballast = 20_000, 30_001
+	record, err := Local{WAN: "none", Coins: coins, Ballast: ballast, Fault: fault.Flood}.Run(t.Context(), optionsOf("retail", "retail", "retail"))
+	s := wantAllConfirmed(t, record, err)
+	if audited := s.Audits[len(s.Audits)-1].Coins; audited < ballast+coins/2 || audited > ballast+2*coins {
+		t.Errorf("the audit found %d coins", audited)
+	}
+	if got := s.Parts[figures.FlooderPart].Payments; got != fault.OverloadFactor*testRate || s.Stamped == 0 || s.Verified == 0 {
+		t.Errorf("the flooder sent %d payments, and the cost was %+v", got, s.ServerCost)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // aimTime is how long before a fault a host asks who leads. It allows for a node that does not answer.
@@ -89,6 +90,7 @@ func (r HostRun) Run(ctx context.Context, c *local.Cluster) (*figures.HostRecord
 	if err != nil {
 		return nil, err
 	}
+	host.Shared = rand.New(rand.NewPCG(uint64(r.StartAt.Unix()), 0))
 	record := &figures.HostRecord{Host: r.Host, Start: r.StartAt, Servers: figures.Servers{IFMA: ed25519x8.UsesIFMA()}}
 	var playing sync.WaitGroup
 	playing.Go(func() { record.Faults = r.play(ctx, host) })
@@ -127,9 +129,18 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 	for _, node := range c.EveryNode() {
 		endpoints[node], last[node] = c.Config.Endpoint(node), c.Usage(node)
 	}
-	servers := &record.Servers
+	servers, checks := &record.Servers, new(checkCount)
+	gather := func() []health.Report {
+		brief, cancel := context.WithTimeout(ctx, time.Second/2)
+		defer cancel()
+		reports := c.Admin.GatherAt(brief, endpoints)
+		checks.add(reports)
+		servers.Checks = checks.total
+		return reports
+	}
 	servers.CPUSeconds, servers.WriteCalls = map[string]float64{}, map[string]int64{}
 	lastSent, lastBusy, lastStolen := uplink.Sent(), cputime.Read().Busy, cputime.Read().Stolen
+	gather()
 	for at := time.Second; at <= r.Length && sleep.Until(ctx, r.StartAt.Add(at)); at += time.Second {
 		sent, nowBusy, nowStolen := uplink.Sent(), cputime.Read().Busy, cputime.Read().Stolen
 		row := figures.Row{
@@ -146,8 +157,7 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 			servers.WrittenBytes += now.WrittenBytes - before.WrittenBytes
 			last[node] = now
 		}
-		brief, cancel := context.WithTimeout(ctx, time.Second/2)
-		for _, report := range c.Admin.GatherAt(brief, endpoints) {
+		for _, report := range gather() {
 			if report.Ready {
 				row["unready"]--
 			}
@@ -158,7 +168,6 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 				servers.ShardBytesPerCoin = max(servers.ShardBytesPerCoin, float64(last[report.Node].ResidentBytes)/float64(report.Shard.Coins))
 			}
 		}
-		cancel()
 		lastSent, lastBusy, lastStolen, record.Rows = sent, nowBusy, nowStolen, append(record.Rows, row)
 	}
 }

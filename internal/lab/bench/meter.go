@@ -33,6 +33,7 @@ type meter struct {
 	terms     map[protocol.Node]uint64 // the highest of each group, by its replica at the first site
 	elections int64
 	leaders   string
+	checks    checkCount
 }
 
 func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
@@ -73,10 +74,11 @@ func minus(a, b []int64) (difference []int64) {
 	return difference
 }
 
-// countElections returns how many terms have begun so far, and marks a change of leaders.
+// countElections returns how many terms have begun so far, and marks a change of leaders. It also counts the checks.
 func (m *meter) countElections(reports []health.Report) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.checks.add(reports)
 	for _, r := range reports {
 		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Node.Role != protocol.Map && r.Replica.Term > before {
 			m.terms[r.Node.At(0)] = r.Replica.Term
@@ -143,6 +145,9 @@ func (m *meter) servers(ctx context.Context) *figures.Servers {
 		CPUSeconds: map[string]float64{}, WriteCalls: map[string]int64{}, IFMA: ed25519x8.UsesIFMA(),
 		SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports),
 	}
+	m.mu.Lock()
+	s.Checks = m.checks.total
+	m.mu.Unlock()
 	for _, role := range m.roles() {
 		usage := m.usage(role)
 		s.CPUSeconds[role.String()] = (usage.CPU - m.before[role].CPU).Seconds()

@@ -80,6 +80,28 @@ const (
 	LateReturn Kind = "late-return" // Two sites lose power. A minute later a third does, and five seconds after that the two start again.
 )
 
+// These faults leave the cluster with less than it needs, as shared hosts and busy days do. To be robbed
+// is to have every node stopped for 20 ms in every 40. Clients keep every payment until it expires.
+const (
+	Robbed         Kind = "robbed"           // The leader is robbed.
+	RobbedTwoSites Kind = "robbed-two-sites" // [TwoSites], while the machine that will then lead most is robbed.
+	RobbedSome     Kind = "robbed-some"      // One machine in ten is robbed, and at least one. They are drawn afresh every 10 s.
+	Overload       Kind = "overload"         // Three times the rate comes due.
+	HalfCores      Kind = "half-cores"       // Every machine's nodes lose half its cores.
+	Flood          Kind = "flood"            // One more provider, which has no limit, sends three times what all the others do.
+)
+
+// The figures of the faults in [Scarcity].
+const (
+	// OverloadFactor is the multiple of the usual load that comes due under [Overload], and that one provider sends under [Flood].
+	OverloadFactor = 3
+	// RedrawEvery is how long the same machines are robbed under [RobbedSome].
+	RedrawEvery = 10 * time.Second
+)
+
+// DrawRobbed chooses which of so many machines are robbed next under [RobbedSome].
+func DrawRobbed(rng *rand.Rand, machines int) []int { return rng.Perm(machines)[:max(machines/10, 1)] }
+
 // These faults test that answers stay right. Their victim is any node or any site.
 const (
 	Kill             Kind = "kill"              // The victim is killed, and its peers see its connections close.
@@ -113,12 +135,15 @@ var OfPartOfASite = append(slices.Clone(OfAMachine), PartialCut)
 // Recovery lists the five faults that test whether the cluster recovers by itself.
 var Recovery = []Kind{Burst, Noisy, OnePort, Outage, LateReturn}
 
+// Scarcity lists the faults that leave the cluster with less than it needs.
+var Scarcity = []Kind{Robbed, RobbedTwoSites, RobbedSome, Overload, HalfCores, Flood}
+
 // Sites returns how many sites a fault of this kind is aimed at.
 func (k Kind) Sites() int {
 	switch k {
 	case TwoSites, PartialCut:
 		return 2
-	case Outage, LateReturn:
+	case Outage, LateReturn, RobbedTwoSites:
 		return 3
 	}
 	return 1
@@ -178,10 +203,13 @@ func (f Fault) Delay() time.Duration { return f.scale(300 * time.Millisecond) }
 func (f Fault) Capacity() float64 { return 1 - 0.75*f.Severity }
 
 // Cycle returns for how long in each period the victim is silent under [Mute], or
-// stopped under [Stutter] and [SlowValidator].
+// stopped under [Stutter] and [SlowValidator] or while it is robbed.
 func (f Fault) Cycle() (out, period time.Duration) {
-	if f.Kind == Mute {
+	switch f.Kind {
+	case Mute:
 		return f.scale(1300 * time.Millisecond), 5 * time.Second
+	case Robbed, RobbedTwoSites, RobbedSome:
+		return f.scale(20 * time.Millisecond), 40 * time.Millisecond
 	}
 	return f.scale(90 * time.Millisecond), 100 * time.Millisecond
 }

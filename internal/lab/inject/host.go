@@ -3,6 +3,7 @@ package inject
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"runtime"
@@ -24,13 +25,15 @@ const (
 )
 
 // OnHosts lists the faults that a [Host] can make.
-var OnHosts = slices.Concat(fault.OnOneMachine, []fault.Kind{fault.Starved, fault.Leaky}, fault.OfPartOfASite, []fault.Kind{fault.Noisy, KillAll, Outside})
+var OnHosts = slices.Concat(fault.OnOneMachine, []fault.Kind{fault.Starved, fault.Leaky}, fault.OfPartOfASite, fault.Scarcity, []fault.Kind{fault.Noisy, KillAll, Outside})
 
 // A Host makes its own part of each fault of a cluster on separate machines: what happens
 // to its nodes, and to the packets that it sends. Every host must do so at the same time.
 type Host struct {
 	Injector
 	Uplink wan.Uplink
+	// Shared must give every host the same numbers.
+	Shared *rand.Rand
 
 	name      string
 	sites     [protocol.Sites][]string // each one's hosts
@@ -82,17 +85,27 @@ type Aim struct {
 	Name  string
 	sites []protocol.Site
 	hosts []string
+	// robbed is the host that [fault.RobbedTwoSites] robs, beside those that vanish.
+	robbed string
 }
 
 // Aim chooses a fault's victims. Hosts that have seen the same leaders choose alike.
 func (h *Host) Aim(kind fault.Kind, leaders []protocol.Node) Aim {
 	config := h.Cluster.Config
-	a := Aim{sites: MostLeading(config, leaders)[:kind.Sites()]}
+	sites, leaders := SitesToStrike(config, kind, leaders)
+	a := Aim{sites: sites[:kind.Sites()]}
 	for _, site := range a.sites {
 		a.hosts = append(a.hosts, h.sites[site]...)
 	}
 	switch kind {
-	case KillAll, fault.Noisy:
+	case fault.Overload, fault.Flood:
+		a.Name, a.hosts = noNode, nil
+	case fault.RobbedSome:
+		a.Name, a.hosts = someMachines, slices.Concat(h.sites[:]...)
+	case fault.RobbedTwoSites:
+		a.robbed, a.Name = h.leadingMost(h.sites[sites[2]], leaders)
+		a.Name, a.hosts = fmt.Sprint("sites ", sites[:2], ", and ", a.Name), slices.Concat(h.sites[sites[0]], h.sites[sites[1]])
+	case KillAll, fault.Noisy, fault.HalfCores:
 		a.Name, a.hosts = "every node", slices.Concat(h.sites[:]...)
 	case fault.TwoSites, fault.PartialCut, fault.Wipe, fault.CutOff:
 		a.Name = fmt.Sprint("sites ", a.sites)
@@ -100,19 +113,29 @@ func (h *Host) Aim(kind fault.Kind, leaders []protocol.Node) Aim {
 		t := h.Victim(kind, a.sites...)
 		a.Name, a.hosts = t.Name, []string{config.Endpoint(t.Nodes[0]).Host}
 	default:
-		led := map[string][]string{}
-		for _, leader := range leaders {
-			host := config.Endpoint(leader).Host
-			led[host] = append(led[host], leader.String())
-		}
-		host := slices.MaxFunc(a.hosts, func(a, b string) int { return len(led[a]) - len(led[b]) })
-		a.Name, a.hosts = fmt.Sprintf("%s (%s)", host, strings.Join(led[host], " ")), []string{host}
+		host, name := h.leadingMost(a.hosts, leaders)
+		a.Name, a.hosts = name, []string{host}
 	}
 	return a
 }
 
+// leadingMost returns the one of some hosts that runs most leaders, and a name for it that lists them.
+func (h *Host) leadingMost(hosts []string, leaders []protocol.Node) (host, name string) {
+	led := map[string][]string{}
+	for _, leader := range leaders {
+		host := h.Cluster.Config.Endpoint(leader).Host
+		led[host] = append(led[host], leader.String())
+	}
+	host = slices.MaxFunc(hosts, func(a, b string) int { return len(led[a]) - len(led[b]) })
+	return host, fmt.Sprintf("%s (%s)", host, strings.Join(led[host], " "))
+}
+
 // Start begins this host's part of a fault, which lasts until end is called. It has lately sent so many bytes a second.
 func (h *Host) Start(ctx context.Context, f fault.Fault, a Aim, sentPerSecond float64) (end func()) {
+	own := Target{Nodes: h.Cluster.EveryNode()}
+	if a.robbed == h.name {
+		return h.stutter(ctx, f, own.Nodes)
+	}
 	switch f.Kind {
 	case fault.CutOff, fault.CutOffMachine, fault.PartialCut:
 		return h.harm(wan.Harm{Loss: 1}, func(other string) bool { return h.parts(f.Kind, a, other) })
@@ -120,12 +143,15 @@ func (h *Host) Start(ctx context.Context, f fault.Fault, a Aim, sentPerSecond fl
 	if !slices.Contains(a.hosts, h.name) || f.Kind == Outside {
 		return func() {}
 	}
-	own := Target{Nodes: h.Cluster.EveryNode()}
 	harmAll := func(harm wan.Harm) func() { return h.harm(harm, func(string) bool { return true }) }
 	switch f.Kind {
 	case KillAll:
 		return h.kill(own)
-	case fault.TwoSites:
+	case fault.RobbedSome:
+		machines := make([][]protocol.Node, len(a.hosts))
+		machines[slices.Index(a.hosts, h.name)] = own.Nodes
+		return h.robSome(ctx, f, rand.New(rand.NewPCG(h.Shared.Uint64(), 0)), machines)
+	case fault.TwoSites, fault.RobbedTwoSites:
 		return both(harmAll(wan.Harm{Loss: 1}), h.cutPower(own))
 	case fault.Late, fault.LateMachine:
 		return harmAll(wan.Harm{Delay: f.Delay()})

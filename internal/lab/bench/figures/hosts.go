@@ -46,6 +46,7 @@ func (r *Record) AddHost(h *HostRecord) error {
 		s.WriteCalls[role] += h.Servers.WriteCalls[role]
 	}
 	s.WrittenBytes, s.IFMA = s.WrittenBytes+h.Servers.WrittenBytes, s.IFMA && h.Servers.IFMA
+	s.Verified, s.Stamped = s.Verified+h.Servers.Verified, s.Stamped+h.Servers.Stamped
 	s.ShardBytesPerCoin = max(s.ShardBytesPerCoin, h.Servers.ShardBytesPerCoin)
 	for second, row := range h.Rows {
 		if second == len(r.Resources) {

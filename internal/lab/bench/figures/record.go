@@ -123,6 +123,13 @@ type Servers struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	SiteBytes         []int64            `json:"site_bytes"` // sent to other sites, by site
 	Elections         int64              `json:"elections"`
+	Checks
+}
+
+// Checks counts the copies of payments that validators verified, and that checkers stamped.
+type Checks struct {
+	Verified uint64 `json:"verified"`
+	Stamped  uint64 `json:"stamped"`
 }
 
 // Recovery says how a local cluster came out of the faults of a run.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -27,9 +28,11 @@ type Summary struct {
 	*LeaderChanges
 	*Failover
 	*Aftermath
+	*InFault
 	*Recovery
 	*Change
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
+	ByFault   []FaultSummary     `json:"by_fault,omitempty"`
 	Parts     map[string]Latency `json:"parts,omitempty"`
 	Rivals    *Latency           `json:"rivals,omitempty"`
 	Extra     Extra              `json:"extra,omitzero"`
@@ -70,6 +73,8 @@ type ServerCost struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"` // these two are 0 on separate machines
 	BusiestSiteBytes  float64            `json:"busiest_site_bytes_per_payment"`
+	Verified          float64            `json:"verified_per_payment"`
+	Stamped           float64            `json:"stamped_per_payment"`
 	// These two count the system calls write and writev and their kin, to sockets and files alike. They are for each second, not each payment.
 	WritesPerS       float64            `json:"server_writes_per_s"`
 	WritesPerSByRole map[string]float64 `json:"server_writes_per_s_by_role"`
@@ -116,15 +121,17 @@ func (r *Record) Summary() Summary {
 		s.Rivals = new(r.Rivals.latency())
 	}
 	if r.Servers != nil {
-		s.ServerCost, s.Host = r.Servers.cost(s.Payments-s.Unanswered, r.Seconds()), r.host()
+		flooder := s.Parts[FlooderPart]
+		s.ServerCost, s.Host = r.Servers.cost(s.Payments-s.Unanswered+flooder.Payments-flooder.Unanswered, r.Seconds()), r.host()
 	}
 	s.LeaderChanges, s.MaxUnstalledMS = r.leaderChanges(), r.longestUnstalledMS()
 	if r.Leadership != nil {
 		s.Failover = r.failover()
 	}
 	if r.Trouble != nil {
-		s.Aftermath = r.aftermath()
+		s.Aftermath, s.InFault = r.aftermath(), new(r.inFault(*r.Trouble))
 	}
+	s.ByFault = r.byFault()
 	if len(r.Phases) > 1 {
 		s.addPhases(r)
 	}
@@ -186,6 +193,8 @@ func (s *Servers) cost(confirmed int64, seconds int) *ServerCost {
 		CPUMicrosByRole: map[string]float64{}, WrittenBytes: per(float64(s.WrittenBytes), confirmed),
 		ShardBytesPerCoin: Round(s.ShardBytesPerCoin), WritesPerSByRole: map[string]float64{},
 	}
+	hundredths := func(count uint64) float64 { return math.Round(100*float64(count)/float64(max(confirmed, 1))) / 100 }
+	cost.Verified, cost.Stamped = hundredths(s.Verified), hundredths(s.Stamped)
 	var calls int64
 	for role, count := range s.WriteCalls {
 		cost.WritesPerSByRole[role], calls = per(float64(count), int64(seconds)), calls+count

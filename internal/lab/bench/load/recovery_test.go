@@ -64,3 +64,26 @@ func TestPatientClientsKeepAPaymentUntilItExpires(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverloadIsThreeTimesTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := configOf("retail", 100, 6)
+		config.Overloads = []figures.Trouble{{Began: 2 * time.Second, Ended: 4 * time.Second}}
+		s := run(t, newBank(fund.MinCoins).target(), config, func(l *Load) { l.record.Trouble = &config.Overloads[0] })
+		if wantClean(t, s, 1000); s.SettledPerS < 280 || s.SettledPerS > 300 || s.SettledAfterPerS != 0 {
+			t.Errorf("got %+v", s.InFault)
+		}
+	})
+}
+
+func TestPatientClientsHoldBackWhatTheyHaveNoRoomForAndCountItsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, config := newBank(fund.MinCoins), configOf("retail", 100, 10)
+		config.Patience, config.MaxInFlight = UntilExpiry, 50
+		var load *Load
+		wantClean(t, run(t, b.target(), config, func(l *Load) { load = l; stall(b, 2, 6)(l) }), 1000)
+		if heldBack := load.record.All[3]; heldBack.Late != heldBack.Count() {
+			t.Errorf("of %d payments that came due over two seconds before the stall ended, %d were late", heldBack.Count(), heldBack.Late)
+		}
+	})
+}
