@@ -69,7 +69,7 @@ func TestNamingATestRunsItAloneAndAMistypedNameIsRefused(t *testing.T) {
 	long := []use{{step: "long"}}
 	tests := []test{{"wallet", "TestOne", long}, {"wallet", "TestTwo", long}}
 	jobs, err := (&planner{machine: machineOf(2)}).choose([]string{"TestTwo"}, tests)
-	if jobs = inOrder(jobs); err != nil || len(jobs) != 3 || jobs[2].String() != "long wallet TestTwo" {
+	if jobs = machineOf(2).inOrder(jobs); err != nil || len(jobs) != 3 || jobs[2].String() != "long wallet TestTwo" {
 		t.Errorf("got %v, %v: want two builds and the test", jobs, err)
 	}
 	if jobs, err := (&planner{machine: machineOf(2)}).choose([]string{"TestThree"}, tests); err == nil {

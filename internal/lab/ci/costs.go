@@ -60,7 +60,7 @@ func (c costs) update(jobs []*job, all bool) {
 			spent.seconds = min(spent.seconds, spent.coreSeconds)
 		}
 		switch {
-		case j.began.IsZero(), j.err != nil:
+		case j.began.IsZero(), j.err != nil, j.share > 0:
 		case slices.Contains([]string{"build", "lint", "generated"}, j.step) && spent.coreSeconds < j.usual.coreSeconds:
 		case spent.seconds <= smallCost.seconds && spent.coreSeconds <= smallCost.coreSeconds && spent.memoryGB <= 2*smallCost.memoryGB:
 			delete(c, j.String())

@@ -25,6 +25,8 @@ type job struct {
 	onRequest  bool                                  // it runs only if its step is named
 	loud       bool                                  // its output is printed even if it passes
 	yields     bool                                  // it is live, but mostly computes, and so gives way to the clusters
+	reach      reach
+	share      float64 // of its usual work that it does in this run, if not all
 	lane       lane
 	cores      float64 // that it counts for in its lane
 	usual      cost

@@ -17,10 +17,12 @@ type machine struct {
 	memoryGB   float64
 	privileged bool // it may make namespaces and loop devices
 	idleClass  bool // it has Linux's class for threads that give way to all others
+	yielding   bool // this process was started in that class
 	vectorUnit bool // it can run all the kernels in internal/crypto
 
 	load     func() load
 	patience time.Duration // jobs wait for the load to fall only while the run can still end within this
+	limit    time.Duration // if not zero, no job starts that would end later
 }
 
 func thisMachine(patience time.Duration) machine {
@@ -31,9 +33,16 @@ func thisMachine(patience time.Duration) machine {
 		memoryGB:   memoryGB(),
 		privileged: exec.Command("unshare", "--net", "--mount", "losetup", "--find").Run() == nil,
 		idleClass:  exec.Command("chrt", "--idle", "0", "true").Run() == nil,
+		yielding:   isYielding(),
 		vectorUnit: ed25519x8.UsesIFMA(),
 	}
 }
+
+// These are the reasons why a developer's run may leave out many jobs.
+const (
+	lacksPriority = "they have real deadlines, and this run has only idle time"
+	lacksTime     = "they would not have ended in time"
+)
 
 func (m machine) lacksRoot() string {
 	if m.privileged {

@@ -20,6 +20,11 @@ func allowedCPUs() (cpus []int) {
 	return cpus
 }
 
+func isYielding() bool {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	return err == nil && attributes.Policy == unix.SCHED_IDLE
+}
+
 func memoryGB() float64 {
 	var info unix.Sysinfo_t
 	if err := unix.Sysinfo(&info); err != nil {

@@ -14,6 +14,8 @@ func allowedCPUs() (cpus []int) {
 	return cpus
 }
 
+func isYielding() bool { return false }
+
 // Memory is measured only on Linux. Elsewhere we assume the least with which every test can run.
 func memoryGB() float64 { return 24 }
 

@@ -1,12 +1,14 @@
 // Command ci runs the project's checks on all the cores of one machine. Start it with .ci/run.
 //
 // A step, such as "lint" or "long", is a list of jobs (steps.go). A job is one command, and most run one test.
-// Tests are found by their build tags (tests.go). The jobs start longest first (schedule.go), by what they
+// Tests are found by their build tags (tests.go), and may be narrowed to what a change touches (scope.go).
+// The jobs start longest first (schedule.go), by what they
 // cost in an earlier run (costs.go). The size and the load (load.go) of the machine decide how many run at once, and never
 // what a test demands, unless the closing summary says so.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -22,27 +24,65 @@ import (
 	"kestrel.example/kestrel/internal/lab/seed"
 )
 
+type options struct {
+	list, record    bool
+	since           string
+	patience, limit time.Duration
+}
+
 func main() {
+	var o options
 	// This shows where the time goes. It is off because it checks nothing. Use it to choose a step. See journal/ci.md.
-	list := flag.Bool("list", false, "print the jobs with their usual costs, and run none")
+	flag.BoolVar(&o.list, "list", false, "print the jobs with their usual costs, and run none")
 	// This lets later runs start the longest jobs first. It is off because it writes to the source tree. Use it after adding a slow test. See journal/ci.md.
-	record := flag.Bool("record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
-	patience := flag.Duration("within", 75*time.Minute, "on a crowded machine run fewer jobs at once, for as long as the run can end within this")
+	flag.BoolVar(&o.record, "record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
+	flag.StringVar(&o.since, "since", "", "run only what the changes since this commit can touch")
+	flag.DurationVar(&o.limit, "for", 0, "run the nearest and cheapest jobs first, and start none that would end later than this")
+	flag.DurationVar(&o.patience, "within", 75*time.Minute, "on a crowded machine run fewer jobs at once, for as long as the run can end within this")
 	flag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "usage: .ci/run [--list] [--record] [--within TIME] [STEP...] [TEST...]")
+		fmt.Fprintln(os.Stderr, "usage: .ci/run [FLAG...] [STEP...] [TEST...] [./PACKAGE...]")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
-	if err := run(flag.Args(), *list, *record, *patience); err != nil {
+	if err := o.run(flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "==", err)
 		os.Exit(1)
 	}
 }
 
-func run(words []string, list, record bool, patience time.Duration) error {
+// scope returns the packages to check, and the words that name none.
+func (o options) scope(words []string) (s scope, rest []string, err error) {
+	isPackage := func(word string) bool { return word == "." || strings.HasPrefix(word, "./") }
+	rest = slices.DeleteFunc(slices.Clone(words), isPackage)
+	patterns := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return !isPackage(word) })
+	if o.since == "" && len(patterns) == 0 {
+		return nil, rest, nil
+	}
+	all, err := readImports()
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case o.since == "":
+		s, err = all.named(patterns)
+		return s, rest, err
+	case len(patterns) > 0:
+		return nil, nil, errors.New("give either --since or packages")
+	}
+	files, err := changedSince(o.since)
+	return all.touchedBy(files), rest, err
+}
+
+func (o options) run(words []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	began, m := time.Now(), thisMachine(patience)
+	began, m := time.Now(), thisMachine(o.patience)
+	if m.limit = o.limit; o.limit > 0 {
+		m.patience = 0
+	}
+	scope, words, err := o.scope(words)
+	if err != nil {
+		return err
+	}
 	tests, err := findTests(".")
 	if err != nil {
 		return err
@@ -60,7 +100,7 @@ func run(words []string, list, record bool, patience time.Duration) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	p := &planner{machine: m, scratch: scratch, seed: fmt.Sprint(seed.Next()), record: record, bugs: bugs}
+	p := &planner{machine: m, scratch: scratch, seed: fmt.Sprint(seed.Next()), record: o.record, bugs: bugs, scope: scope}
 	jobs, err := p.choose(words, tests)
 	if err != nil {
 		return err
@@ -68,14 +108,14 @@ func run(words []string, list, record bool, patience time.Duration) error {
 	for _, j := range jobs {
 		j.expect(known, m)
 	}
-	if list {
-		return printJobs(os.Stdout, jobs)
+	if o.list {
+		return printJobs(os.Stdout, m, jobs)
 	}
 	fmt.Printf("== %d jobs, with %s=%s, on %d cores\n", len(jobs), seed.Variable, p.seed, len(m.cpus))
 	schedule(ctx, m, jobs, func(j *job) { j.run(ctx, m, scratch) }, func(j *job) { printResult(os.Stdout, j, began) })
 	failed := printSummary(os.Stdout, jobs, m, p.seed, began)
-	if record {
-		known.update(jobs, len(words) == 0)
+	if o.record {
+		known.update(jobs, len(words) == 0 && scope == nil)
 		err = known.write(costsFile)
 	}
 	if failed > 0 {
@@ -102,7 +142,10 @@ func (p *planner) choose(words []string, tests []test) (jobs []*job, err error) 
 		if !slices.Contains(all, j.step) {
 			all = append(all, j.step)
 		}
-		if slices.Contains(steps, j.step) || len(steps) == 0 && !j.onRequest {
+		if j.reach != untouched && (slices.Contains(steps, j.step) || len(steps) == 0 && !j.onRequest) {
+			if p.yielding && j.lane != computing && !slices.Contains(patientSteps, j.step) {
+				j.lacks = cmp.Or(j.lacks, lacksPriority)
+			}
 			for ; j != nil && !slices.Contains(jobs, j); j = j.after {
 				jobs = append(jobs, j)
 			}

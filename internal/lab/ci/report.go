@@ -12,10 +12,10 @@ import (
 	"kestrel.example/kestrel/internal/lab/seed"
 )
 
-func printJobs(out io.Writer, jobs []*job) error {
+func printJobs(out io.Writer, m machine, jobs []*job) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "seconds\tcore-seconds\tcores\tlane\tjob")
-	for _, j := range inOrder(jobs) {
+	for _, j := range m.inOrder(jobs) {
 		lane := [...]string{computing: "computing", live: "live", loaded: "loaded", quiet: "quiet"}[j.lane]
 		fmt.Fprintf(table, "%.0f\t%.0f\t%.1f\t%s\t%s\n", j.usual.seconds, j.usual.coreSeconds, j.cores, lane, j)
 	}
@@ -50,8 +50,20 @@ func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began 
 	} else {
 		fmt.Fprintf(out, "NOT RUN: the verifiers' kernels for IFMA, since %s. Only their proofs can run here, and every other test used AVX2 or the libraries.\n", m.lacksVectorUnit())
 	}
+	inBulk := []string{lacksPriority, lacksTime}
+	for _, reason := range inBulk {
+		bySteps := map[string]int{}
+		for _, j := range jobs {
+			if j.lacks == reason && j.step != "build" {
+				bySteps[j.step]++
+			}
+		}
+		if len(bySteps) > 0 {
+			fmt.Fprintf(out, "NOT RUN: so many jobs of each step, since %s: %s\n", reason, strings.TrimPrefix(fmt.Sprint(bySteps), "map"))
+		}
+	}
 	for _, j := range jobs {
-		if j.lacks != "" {
+		if j.lacks != "" && !slices.Contains(inBulk, j.lacks) {
 			fmt.Fprintf(out, "NOT RUN: %s, since %s\n", j, j.lacks)
 		}
 		for _, match := range skipped.FindAllStringSubmatch(j.output, -1) {

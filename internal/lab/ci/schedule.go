@@ -40,7 +40,9 @@ const (
 
 // expect looks up a job's usual cost, and decides from that how many cores it counts for.
 func (j *job) expect(known costs, m machine) {
-	j.usual = known.of(j)
+	if j.usual = known.of(j); j.share > 0 {
+		j.usual.seconds, j.usual.coreSeconds = j.share*j.usual.seconds, j.share*j.usual.coreSeconds
+	}
 	switch {
 	case j.cores > 0:
 	case j.lane == computing:
@@ -63,9 +65,10 @@ var errNoProgram = errors.New("its program did not build")
 
 // schedule runs the jobs, each as soon as there is room for it, and the longest first. It reports them one at a time, as they end.
 func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job)) {
-	s := scheduler{machine: m, waiting: inOrder(jobs), deadline: time.Now().Add(m.patience), started: map[*job]time.Time{}}
+	s := scheduler{machine: m, waiting: m.inOrder(jobs), began: time.Now(), started: map[*job]time.Time{}}
 	ended := make(chan *job)
 	for {
+		s.dropLate()
 		s.measure()
 		for j := s.next(); j != nil && ctx.Err() == nil; j = s.next() {
 			s.start(j)
@@ -93,29 +96,65 @@ func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job
 	}
 }
 
-// inOrder returns the jobs that can run here. Builds come first, in the order of the jobs that need them.
-func inOrder(jobs []*job) []*job {
+// inOrder returns the jobs that can run here, each after its builds. If there is time for all, the builds come first.
+func (m machine) inOrder(jobs []*job) (order []*job) {
 	checks := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.step == "build" || j.lacks != "" })
-	slices.SortStableFunc(checks, func(a, b *job) int { return cmp.Compare(b.length(), a.length()) })
-	var builds []*job
-	for _, j := range checks {
-		for j = j.after; j != nil && !slices.Contains(builds, j); j = j.after {
-			builds = append(builds, j)
+	slices.SortStableFunc(checks, func(a, b *job) int {
+		if m.limit > 0 {
+			return cmp.Or(cmp.Compare(a.reach, b.reach), cmp.Compare(a.reach.order(a), b.reach.order(b)))
+		}
+		return cmp.Compare(b.length(), a.length())
+	})
+	var add func(j *job)
+	add = func(j *job) {
+		if j != nil && !slices.Contains(order, j) {
+			add(j.after)
+			order = append(order, j)
 		}
 	}
-	return append(builds, checks...)
+	for _, j := range checks {
+		if add(j.after); m.limit > 0 {
+			add(j)
+		}
+	}
+	for _, j := range checks {
+		add(j)
+	}
+	return order
+}
+
+// order puts the longest first among the near jobs, which should all run, and the cheapest first among the others.
+func (r reach) order(j *job) float64 {
+	if r == near {
+		return -j.length()
+	}
+	return j.usual.coreSeconds
 }
 
 type scheduler struct {
 	machine
 	waiting, running []*job
 	started          map[*job]time.Time
-	deadline         time.Time
+	began            time.Time
 	measured         *load // or nil, if there is no time to wait for it to fall
 }
 
+// dropLate gives up the jobs that can no longer end within the limit, and the builds that only they need.
+func (s *scheduler) dropLate() {
+	if s.limit == 0 {
+		return
+	}
+	left := (s.limit - time.Since(s.began)).Seconds()
+	for _, j := range slices.Backward(slices.Clone(s.waiting)) {
+		needed := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.after == j })
+		if j.step == "build" && !needed || j.step != "build" && max(j.usual.seconds, j.usual.coreSeconds/j.cores) > left {
+			j.lacks, s.waiting = lacksTime, without(s.waiting, j)
+		}
+	}
+}
+
 func (s *scheduler) measure() {
-	if s.measured = nil; s.timeNeeded() < time.Until(s.deadline).Seconds() {
+	if s.measured = nil; s.timeNeeded() < (s.patience - time.Since(s.began)).Seconds() {
 		s.measured = new(s.load())
 	}
 }

@@ -34,6 +34,9 @@ const (
 // loadedPackages have long tests that keep up a rate of payments.
 var loadedPackages = []string{"internal/lab/attack", "internal/lab/bench", "internal/lab/chaos"}
 
+// patientSteps are worth running on idle time alone, though a few of their tests have real deadlines.
+var patientSteps = []string{"tests", "planted"}
+
 // parts names subtests that each get a job, because their test would take too long as one.
 // One more job runs whatever is not named here.
 var parts = map[string][]string{
@@ -50,6 +53,7 @@ type planner struct {
 	seed    string
 	record  bool
 	only    []string // the tests that were asked for, if any were
+	scope   scope
 	bugs    []planted.Bug
 	builds  map[string]*job
 	// firstFuzzer compiles the standard library as fuzzing needs it, so the other fuzzers' builds wait for it.
@@ -73,7 +77,7 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 		}
 		for _, u := range t.uses {
 			g := group{use: u, dir: t.dir}
-			if u.step == "tests" {
+			if u.step == "tests" && p.scope == nil {
 				g.dir = "..."
 			} else if u.step == "stalls" && slices.Contains(apart, t.name) {
 				g.alone = t.name
@@ -87,7 +91,7 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 	for _, g := range groups {
 		switch g.step {
 		case "tests":
-			jobs = append(jobs, p.readmeCommand())
+			jobs = append(jobs, p.quickTests(g.dir))
 		case "race", "stalls", "accidents": // these are short, or run in parallel by themselves
 			jobs = append(jobs, p.testJob(g.use, g.dir, g.alone, "^("+strings.Join(names[g], "|")+")$"))
 		default:
@@ -99,9 +103,10 @@ func (p *planner) jobs(tests []test) (jobs []*job) {
 	return jobs
 }
 
-func (p *planner) readmeCommand() *job {
-	j := &job{step: "tests", name: "go test ./...", lane: live, after: p.packages(false), loud: true}
-	j.command = []string{"go", "test", "-count", "1", "-p", fmt.Sprint(len(p.cpus)/8 + 1), "./..."}
+// quickTests is the README's command, if dir is "...".
+func (p *planner) quickTests(dir string) *job {
+	j := &job{step: "tests", name: "go test ./" + dir, reach: p.scope.of(dir), lane: live, after: p.packages(false), loud: dir == "..."}
+	j.command = []string{"go", "test", "-count", "1", "-p", fmt.Sprint(len(p.cpus)/8 + 1), "./" + dir}
 	if p.only != nil {
 		j.command = append(j.command, "-run", "^("+strings.Join(p.only, "|")+")$")
 	}
@@ -131,6 +136,7 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 		j = p.withProgram(dir, p.packages(u.race), flags...)
 	}
 	j.step, j.name, j.dir, j.lane, j.judge = u.step, strings.TrimSpace(dir+" "+name), dir, live, mustPass
+	j.reach = p.scope.of(dir)
 	j.command = append(j.command, "-test.v", "-test.paniconexit0", "-test.timeout", "30m", "-test.run", pattern)
 	switch u.step {
 	case "simulated":
@@ -192,7 +198,9 @@ func (p *planner) sourceChecks() []*job {
 
 func (p *planner) labRuns() []*job {
 	lab := func(step, arguments string, values ...any) *job {
-		return p.lab(step, step, strings.Fields(fmt.Sprintf(arguments, values...)+" --seed "+p.seed)...)
+		j := p.lab(step, step, strings.Fields(fmt.Sprintf(arguments, values...)+" --seed "+p.seed)...)
+		j.reach = p.scope.of("cmd/kestrel-lab", "internal/lab/sim", "internal/lab/chaos")
+		return j
 	}
 	newest := lab("sim", "sim --level %d --seeds %d --json", release.Newest, newestSeeds)
 	newest.name = "newest level"
@@ -218,6 +226,7 @@ func (p *planner) outsideChecks() (jobs []*job) {
 	for _, plan := range []string{"overwritten", "resynced", "spare,unseen"} {
 		j := p.withProgram("independent", p.packages(false), "build")
 		j.step, j.name, j.loud = "independent", plan, true
+		j.reach = p.scope.of("independent", "cmd/kestrel")
 		j.command = append(j.command, "--duration", "2m", "--rate", "150", "--seed", p.seed, "--plan", plan)
 		j.lane, j.cores, j.lacks = quiet, independentCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))
 		jobs = append(jobs, j)
@@ -233,6 +242,7 @@ func (p *planner) plantedBugs() []*job {
 	tests.lane, tests.loud, seeds.loud = live, false, false
 	vector.loud, vector.lacks = false, p.lacksVectorUnit()
 	isLive := func(t planted.Test) bool { return !slices.Contains(simulatedPackages, filepath.Clean(t.Package)) }
+	all, chosen := map[*job]float64{}, map[*job]float64{}
 	for _, bug := range p.bugs {
 		j := tests
 		if bug.NeedsVectorUnit() {
@@ -240,9 +250,23 @@ func (p *planner) plantedBugs() []*job {
 		} else if bug.Simulated || bug.Unaided || !slices.ContainsFunc(bug.CaughtBy, isLive) {
 			j = seeds
 		}
-		j.command = append(j.command, bug.Name)
+		if all[j]++; p.scope.of(bug.Paths()...) == near {
+			j.command = append(j.command, bug.Name)
+			chosen[j]++
+		}
 	}
-	return []*job{seeds, tests, vector}
+	if p.scope != nil { // a few bugs may need a search among the seeds, whatever their share
+		seeds.cores = float64(len(p.cpus) / 2)
+	}
+	jobs := []*job{seeds, tests, vector}
+	for _, j := range jobs {
+		if chosen[j] == 0 { // with no names, the command would plant them all
+			j.reach = untouched
+		} else if chosen[j] < all[j] {
+			j.share = chosen[j] / all[j]
+		}
+	}
+	return jobs
 }
 
 func (p *planner) lab(step, name string, arguments ...string) *job {

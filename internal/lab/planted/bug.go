@@ -60,6 +60,18 @@ func (b Bug) NeedsVectorUnit() bool {
 	})
 }
 
+// Paths returns the bug's own file, the packages that it changes, and those whose tests catch it.
+func (b Bug) Paths() []string {
+	paths := []string{path.Join(bugsFolder, b.Name+bugSuffix)}
+	for _, e := range b.edits {
+		paths = append(paths, path.Dir(e.file))
+	}
+	for _, test := range b.CaughtBy {
+		paths = append(paths, path.Clean(test.Package))
+	}
+	return paths
+}
+
 // A Test is one test function.
 type Test struct{ Package, Name string }
 
