@@ -40,10 +40,10 @@ func (q *Queue[T]) utmost() float64 { return max(float64(q.config.RatedPerSecond
 // crowded reports whether payments have waited for the processor ever since the last batch.
 func (q *Queue[T]) crowded() bool { return q.conditions.Crowded > 0 && !q.shortfall.emptied }
 
-// expected returns what this leader is held to. One that cannot read all that it is offered does not know how much that is.
+// expected returns what this leader is held to. One that cannot read all that it is offered, or has little credit left to give, does not know how much that is.
 func (q *Queue[T]) expected() float64 {
 	most := max(q.utmost()-q.shortfall.discount, 0)
-	if q.crowded() {
+	if q.crowded() || q.bytes > q.Expected()/4 {
 		return most
 	}
 	return min(most, max(q.shortfall.offered, q.usual))
