@@ -108,7 +108,7 @@ func (c *submitCall) read() {
 		}
 		batch := c.unread[0]
 		c.batches, c.bytes = c.batches-1, c.bytes-sizeOf(batch)
-		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs)}
+		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs), ageMS: batch.AgeMs}
 		for _, raw := range batch.Payments {
 			r.swaps = append(r.swaps, c.client.swaps[&raw[0]])
 		}
@@ -163,8 +163,12 @@ type request struct {
 	first    uint64 // the number of its first payment
 	payments [][]byte
 	swaps    []*protocol.Swap
-	age      time.Duration
+	age      time.Duration // that is believed
+	ageMS    uint32
 }
+
+// ClaimedAge implements [intake.Aged].
+func (r *request) ClaimedAge() time.Duration { return time.Duration(r.ageMS) * time.Millisecond }
 
 // ItemBytes implements [intake.Request].
 func (r *request) ItemBytes(i int) int {

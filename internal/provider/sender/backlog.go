@@ -44,6 +44,17 @@ func (b *backlog) size() int { return b.waiting.size + b.owed }
 // inUse reports whether any payment is in the backlog, or is backing off before it joins.
 func (b *backlog) inUse(now time.Duration) bool { return b.size() > 0 || now-b.latest <= episodeGap }
 
+// lacksOnlyRoom reports whether its payments would settle in the place of new ones. Those of a failover do once it is over.
+func (b *backlog) lacksOnlyRoom(now time.Duration) bool {
+	switch b.reason {
+	case api.Reason_REASON_OVERLOADED, api.Reason_REASON_RATE_LIMITED:
+		return true
+	case api.Reason_REASON_UNAVAILABLE:
+		return b.settledAt > b.refusedAt && now-b.refusedAt > lateAfter
+	}
+	return false
+}
+
 func (b *backlog) noteRefusal(now time.Duration) {
 	if !b.inUse(now) {
 		b.began, b.perSecond, b.heldTooLong = now, 0, false

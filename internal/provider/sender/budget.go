@@ -94,7 +94,8 @@ const (
 // A backlog that cannot be cleared so, or is refused whatever the load, gets no more places in its episode.
 func (u *budget) takePlaces(now time.Duration, fresh *queue, arrived int, send drain) (held int) {
 	for _, b := range u.backlogs {
-		if b.reason != api.Reason_REASON_OVERLOADED && b.reason != api.Reason_REASON_RATE_LIMITED {
+		if !b.lacksOnlyRoom(now) {
+			b.owed = 0
 			continue
 		}
 		first := fresh.peek()

@@ -93,3 +93,20 @@ func TestALongerPathDoesNotKeepABacklogToATrickle(t *testing.T) {
 		t.Errorf("%d of 60000 payments still wait", m.counters.Pending.Load())
 	}
 }
+
+// Bug 3001. The cluster has a quarter to spare, and its queue keeps the waits long. New payments were sent at once, and the old ones only as answers earned them.
+func TestNewPaymentsDoNotStarveThoseOfALongFailover(t *testing.T) {
+	const perSecond, lost = 4000, 4 * time.Second
+	m := newModel()
+	m.run(5*time.Second, perSecond, ordinary)
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return unavailable }
+	m.run(lost, perSecond, ordinary)
+	m.judge, m.workTime = working, time.Second/perSecond*4/5
+	for _, s := range m.sites {
+		s.delay = 2 * lateAfter
+	}
+	m.run(40*time.Second, perSecond, ordinary)
+	m.run(10*time.Second, 0)
+	m.expectWithin(t, ordinary, lost+3*time.Second)
+}
