@@ -34,9 +34,6 @@ func (in *intake) noteConditions(clock statemachine.Clock) {
 	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
 
-// noteArrival counts every copy of a payment, whether or not it joins the queue.
-func (in *intake) noteArrival(m *protocol.Submit) { in.queue.Received(m.Bytes()) }
-
 // load returns what the next attempt counts for in the windows. A retry's hashes go into the log as well as to the shards.
 func (req *request) load() int {
 	if req.retries > 0 {
@@ -170,9 +167,6 @@ func (rn *runner) voted(p *participant) {
 	rn.intake.queue.Land(rn.now, p.flight.Get(), rn.links.byShard[p.shard].queued)
 }
 
-// relinked notes that the way to a shard's leader has changed.
-func (rn *runner) relinked(shard uint16) { rn.intake.queue.Forgive(rn.now, window.Shard(shard)) }
-
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 
 // hasBacklog reports whether payments are waiting for the windows, or for the processor.
@@ -200,12 +194,6 @@ func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 		m.Backlog = max(m.Backlog, in.latestAge+min(line, timing.GiveUp))
 	}
 	return m, wait > timing.Repeat
-}
-
-// shortfall reports whether the group has fallen far short of its rating, and which shards held it back.
-func (in *intake) shortfall() (shards protocol.ShardSet, fellShort bool) {
-	short := in.queue.Short()
-	return in.shardsOn(short), short != 0
 }
 
 func (in *intake) shardsOn(paths window.Paths) (shards protocol.ShardSet) {

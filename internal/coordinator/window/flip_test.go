@@ -14,8 +14,8 @@ func TestNoFlippedBitOfAPathStopsPayments(t *testing.T) {
 			r := warmRig(1)
 			q := r.senders[0]
 			(*[words]uint64)(unsafe.Pointer(&q.paths[0]))[word] ^= 1 << bit
-			if r.offer(1000, 10*time.Second); q.Backlog(r.now) > time.Second && q.Short() == 0 {
-				t.Errorf("after a flip of bit %d of word %d payments wait, and the leader does not make way", bit, word)
+			if r.offer(1000, 10*time.Second); q.Backlog(r.now) > time.Second {
+				t.Errorf("after a flip of bit %d of word %d payments wait", bit, word)
 			}
 		}
 	}
@@ -26,7 +26,7 @@ func TestAFlippedBitInTheBytesInFlightStopsNoPayments(t *testing.T) {
 	r := warmRig(1)
 	q := r.senders[0]
 	q.paths[0].flying ^= 1 << 40
-	if r.offer(1000, 10*time.Second); q.Holding() && q.Short() == 0 {
-		t.Error("payments wait, and the leader does not make way")
+	if r.offer(1000, 10*time.Second); q.Holding() {
+		t.Error("payments wait")
 	}
 }

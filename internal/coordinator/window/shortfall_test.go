@@ -7,7 +7,7 @@ import (
 
 // blamedAfter offers a load until the group is found short, and returns how long that took, or the limit.
 func (r *rig) blamedAfter(perSecond int, limit time.Duration) (took time.Duration) {
-	for ; took < limit && r.senders[0].Short() == 0; took += tick {
+	for r.heartbeats = true; took < limit && !r.senders[0].Short(); took += tick {
 		r.offer(perSecond, tick)
 	}
 	return took
@@ -42,37 +42,6 @@ func TestTheSuccessorOfALeaderThatFellShortIsExpectedToDeliverLess(t *testing.T)
 	}
 }
 
-// crowdedFor takes in so many payments a second while more wait for the processor, and returns how long it takes to be blamed.
-func (r *rig) crowdedFor(limit time.Duration, perSecond int) (took time.Duration) {
-	q := r.senders[0]
-	for r.crowded = 1000; took < limit && q.Short() == 0; took += tick {
-		q.Received(perSecond * paymentBytes / int(time.Second/tick))
-		r.offer(min(perSecond, 3_000), tick) // any others are replays
-	}
-	return took
-}
-
-func TestALeaderWhoseProcessorCannotTakeInTheUsualLoadFallsShort(t *testing.T) {
-	if took := warmRig(1).crowdedFor(time.Minute, 3_000); took > 700*ms {
-		t.Errorf("a leader that takes in under a third of the usual load was blamed after %v", took)
-	}
-	if took := warmRig(1).crowdedFor(10*time.Second, 30_000); took < 10*time.Second {
-		t.Errorf("a leader that is busy with replays was blamed after %v", took)
-	}
-}
-
-// Validators' batches arrive together, so one is often waiting just when a batch leaves.
-func TestALineThatEmptiesBetweenBatchesIsNoShortfall(t *testing.T) {
-	r := quietRig(10_000, 25_000)
-	r.crowded = 100
-	for range time.Minute / tick {
-		r.senders[0].Note(Conditions{})
-		if r.offer(3_000, tick); r.senders[0].Short() != 0 {
-			t.Fatal("the leader was blamed")
-		}
-	}
-}
-
 // The age of the line would lag behind its length, so it is counted in bytes.
 func TestALineThatDoesNotEmptyIsABacklog(t *testing.T) {
 	r := warmRig(1)
@@ -88,29 +57,9 @@ func TestALineThatDoesNotEmptyIsABacklog(t *testing.T) {
 	}
 }
 
-// All sites may have become as slow, and then no number of hand-overs would help.
-func TestTheUsualLoadIsDiscountedToo(t *testing.T) {
-	r := warmRig(1)
-	r.crowdedFor(time.Minute, 4_000)
-	r.senders[0] = &sender{Queue: New[payment](r.senders[0].config, r.now, r.senders[0].Legacy())}
-	if took := r.crowdedFor(10*time.Second, 4_000); took < 10*time.Second {
-		t.Errorf("the successor fell short too, after %v", took)
-	}
-}
-
 func TestARatingTenTimesTooHighCostsNoLeaderThatKeepsUp(t *testing.T) {
 	if took := quietRig(240_000, 25_000).blamedAfter(24_000, 10*time.Second); took < 10*time.Second {
 		t.Errorf("it was blamed after %v", took)
-	}
-}
-
-// Another coordinator at the thin site has fallen short first, and has taken the shards along.
-func TestALeaderThatIsFallingShortLeavesWithItsShards(t *testing.T) {
-	r := quietRig(10_000, 2_500)
-	r.offer(10_000, 500*ms)
-	before := r.senders[0].Short()
-	if r.senders[0].Forgive(r.now, Shard(0)); before != 0 || r.senders[0].Short() != Log {
-		t.Errorf("it blamed paths %b, and then %b", before, r.senders[0].Short())
 	}
 }
 

@@ -154,13 +154,12 @@ func TestAWholeBacklogThatComesAtOnceUnseatsNoNewLeader(t *testing.T) {
 	for s, next := r.senders[0], 0; next < 300; next++ {
 		line = append(line, slices.Repeat([]Payment[payment]{{payment{r.now, 0}, paymentBytes, Shard(0)}, {payment{r.now, 1}, paymentBytes, Shard(1)}}, load/100))
 		for range min(1+next%2, len(line)) {
-			s.Received(len(line[0]) * paymentBytes)
 			s.Add(line[0][0].Item.dueAt, line[0])
 			line = line[1:]
 		}
 		r.crowded = len(line) * load / 50
-		if r.offer(0, tick); s.Short() != 0 || r.mostDebt > 0 {
-			t.Fatalf("after %d batches it is blamed for paths %b, and its debt has reached %v", next, s.Short(), r.mostDebt)
+		if r.offer(0, tick); s.Short() || r.mostDebt > 0 {
+			t.Fatalf("after %d batches it falls short: %t, and its debt has reached %v", next, s.Short(), r.mostDebt)
 		}
 	}
 	if len(line) > 0 || r.waiting() {
