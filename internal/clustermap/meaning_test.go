@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/money"
 )
 
 var newLog = flag.String("write-log", "", "first write a log of this release to a file like testdata/NAME.log.gz")
@@ -59,14 +60,18 @@ func shortHash(m *Map) string { return fmt.Sprintf("%.8x", m.HashOf(m.Version)) 
 func writeLog(t *testing.T, path string) {
 	var log bytes.Buffer
 	out, random := must(gzip.NewWriterLevel(&log, gzip.BestCompression)), rand.New(rand.NewPCG(1, 2))
-	for range 12 {
-		r := newRig(t)
+	for run := range 24 {
+		r, upgraded := newRig(t), run%2 == 1
 		fmt.Fprintf(out, "%s\n", r.Encode())
 		for range 120 {
 			ill := r.AllNodes()[random.IntN(len(r.Nodes))]
 			r.now, r.silent = r.now.Add(7*time.Second), []protocol.Node{ill.At(4)}[:random.IntN(4)/3]
 			illness := random.IntN(8)
 			r.change = func(report *health.Report) {
+				if upgraded {
+					report.Program, report.Level, report.LogLevel = newProgram, r.Topology.Level, r.Topology.Level
+					report.CoinKeys = protocol.CoinKeys{"x", "y"}
+				}
 				switch {
 				case report.Node != ill:
 				case illness == 0:
@@ -80,7 +85,7 @@ func writeLog(t *testing.T, path string) {
 					report.Coordinator.Progress.Left, report.Coordinator.Progress.Reached = 5, 0
 				}
 			}
-			c := r.drawCommand(random)
+			c := r.drawCommand(random, upgraded)
 			if next, err := r.Apply(must(DecodeCommand(c.Encode()))); err == nil {
 				r.Map = next
 				fmt.Fprintf(out, "%s %s\n", shortHash(next), c.Encode())
@@ -92,7 +97,7 @@ func writeLog(t *testing.T, path string) {
 	}
 }
 
-func (r *rig) drawCommand(random *rand.Rand) Command {
+func (r *rig) drawCommand(random *rand.Rand, upgraded bool) Command {
 	node, job := r.AllNodes()[random.IntN(len(r.Nodes))], r.Version
 	if len(r.Jobs) > 0 {
 		job = r.Jobs[len(r.Jobs)-1].Number
@@ -110,6 +115,15 @@ func (r *rig) drawCommand(random *rand.Rand) Command {
 		{Verb: Revoke, Provider: provider},
 		{Verb: Revoke, Serial: []string{serial, node.Serial(0)}[random.IntN(2)]},
 		{Verb: []Verb{Limit, LimitDust}[random.IntN(2)], Provider: provider, Amount: random.IntN(3)},
+	}
+	if upgraded {
+		finalise := Command{Verb: Finalise, Level: r.Topology.Level + 1}
+		checkers, _ := r.NewNodes(protocol.Checker, 1)
+		commands = append(commands, finalise, finalise, finalise, finalise,
+			Command{Verb: Add, Endpoints: r.place(checkers...)},
+			Command{Verb: UseCoinKey, Amount: 1 + random.IntN(2)},
+			Command{Verb: ExpectIssuer, Issuer: money.GenerateKey().Owner()},
+			Command{Verb: Wait, Job: job, Seconds: int64(random.IntN(3))})
 	}
 	c := commands[random.IntN(len(commands))]
 	c.Token, c.Caller = fmt.Sprint(r.Version), operator
