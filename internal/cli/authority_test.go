@@ -217,8 +217,8 @@ func TestAnOperatorLearnsWhatBecameOfAPayment(t *testing.T) {
 	c.says("payment "+string(ref)+" --json", `"outcome":"confirmed","final":true,"home":"coordinator-0"`)
 	c.refused(fmt.Sprint("payment ", c.first.ID()), "give the ref")
 	c.refused(fmt.Sprintf(`payment {"digest":"%s"}`, c.first.Ref().Digest), `needs an "expiry"`)
-	for stage, name := range health.Stages {
-		if !slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Validator != nil && r.Validator.Stages[stage].Total > 0 }) {
+	for _, name := range slices.DeleteFunc(slices.Clone(health.Stages), func(s health.Stage) bool { return s == health.HeldUp }) {
+		if !slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.StageOf(name).All.Total > 0 }) {
 			t.Errorf("no validator has timed the stage %q", name)
 		}
 	}

@@ -44,7 +44,7 @@ func (r checkerRole) follow(m *clustermap.Map) { r.SetTopology(&m.Topology) }
 func (r checkerRole) report() health.Report {
 	counts := ask(r.loop, r.Report)
 	counts.VerifiersDisagreed = money.VerifiersDisagreed()
-	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts, CoinKeys: r.coinKeys}
+	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts, CoinKeys: r.coinKeys, Stages: []health.StageWaits{r.loop.holdUps.waits()}}
 }
 
 // serve has the coordinators ask for the key again, since a new credential changes it. A follower would else learn of that only when it came to lead.

@@ -27,8 +27,7 @@ type meteredDir struct {
 	path    string
 	anchors cluster.AnchorPlace
 
-	syncs    atomic.Uint64
-	syncTime atomic.Int64
+	syncs sharedMeter
 
 	free, size atomic.Int64 // in bytes, as last read
 	unanchored atomic.Bool  // as last read too
@@ -86,7 +85,8 @@ func (d *meteredDir) watchRoom(ctx context.Context) {
 // report gives the room as it was at the last report, since a disk that hangs must not keep the node from answering.
 func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
-	disk := &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+	syncs := d.syncs.report(health.Syncing).All
+	disk := &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: syncs.Count(), SyncSeconds: syncs.Total.Seconds()}
 	disk.SizeBytes = d.size.Load()
 	disk.SyncSeconds += d.AnchorSyncTime().Seconds() // each follows one of the log's, and so is not counted again
 	if history := d.history.Load(); history != nil {
@@ -104,7 +104,6 @@ type meteredFile struct {
 func (f meteredFile) Sync() error {
 	began := time.Now()
 	err := f.File.Sync()
-	f.dir.syncs.Add(1)
-	f.dir.syncTime.Add(int64(time.Since(began)))
+	f.dir.syncs.add(time.Since(began))
 	return err
 }

@@ -238,10 +238,10 @@ func (k *Keeper) reachedAtThreeSites(ctx context.Context, m *clustermap.Map, at 
 	return at
 }
 
-// trim leaves out the validators' counters and the lists of callers, which no command needs, and any report that is still too long.
+// trim leaves out the counters, the waits and the lists of callers, which no command needs, and any report that is still too long.
 func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
 	for _, r := range reports {
-		r.Certificates = nil
+		r.Certificates, r.Stages = nil, nil
 		if r.Machine = ""; r.Replica != nil { // a replica of release 1bac1a95 would judge the entry without these
 			r.Replica = new(*r.Replica)
 			r.Replica.Memory = nil

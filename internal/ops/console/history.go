@@ -17,7 +17,7 @@ type sample struct {
 	Confirmed float64 `json:"confirmed"`
 	Refused   float64 `json:"refused"` // rejected or invalid
 	TryAgain  float64 `json:"try_again"`
-	P50MS     float64 `json:"p50_ms"` // 0 if nothing was confirmed
+	P50MS     float64 `json:"p50_ms"` // 0 if nothing was confirmed, and nothing waits
 	P99MS     float64 `json:"p99_ms"`
 }
 
@@ -29,7 +29,7 @@ type history struct {
 
 // add takes a poll's reports and returns the samples so far, which are the caller's to keep.
 func (h *history) add(now time.Time, reports []health.Report) []sample {
-	s, waits := sample{AtMS: now.UnixMilli()}, health.Waits{}
+	s, waits, open := sample{AtMS: now.UnixMilli()}, health.Waits{}, health.Waits{}
 	latest := map[protocol.Node]health.Report{}
 	for _, r := range reports {
 		if r.Validator == nil {
@@ -45,8 +45,9 @@ func (h *history) add(now time.Time, reports []health.Report) []sample {
 		s.Refused += float64(after.Rejected-before.Rejected+after.Invalid-before.Invalid) / seconds
 		s.TryAgain += float64(after.TryAgain-before.TryAgain) / seconds
 		waits.AddGrowth(before.Waits, after.Waits)
+		open = open.Plus(after.Open)
 	}
-	s.P50MS, s.P99MS = waits.QuantileMS(0.5), waits.QuantileMS(0.99)
+	s.P50MS, s.P99MS = waits.WithOpen(open, health.Waits.MedianMS), waits.WithOpen(open, health.Waits.P99MS)
 	if h.last != nil { // the first poll has nothing to be compared with
 		h.samples = append(h.samples[max(len(h.samples)+1-maxSamples, 0):], s)
 	}
@@ -57,7 +58,7 @@ func (h *history) add(now time.Time, reports []health.Report) []sample {
 // restarted reports whether any count has gone back.
 func restarted(before, after *health.Validator) bool {
 	counts := func(v *health.Validator) []uint64 {
-		return append([]uint64{v.Confirmed, v.Rejected, v.Invalid, v.TryAgain}, v.Waits.Counts[:]...)
+		return []uint64{v.Confirmed, v.Rejected, v.Invalid, v.TryAgain}
 	}
-	return !slices.EqualFunc(counts(before), counts(after), func(was, is uint64) bool { return was <= is })
+	return !after.Waits.Follows(before.Waits) || !slices.EqualFunc(counts(before), counts(after), func(was, is uint64) bool { return was <= is })
 }

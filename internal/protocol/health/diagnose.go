@@ -43,6 +43,10 @@ type Status struct {
 	OldestDoubtMS int64   `json:"oldest_doubt_ms"`
 	LastAudit     *Audit  `json:"last_audit,omitempty"`
 
+	// Delays says where payments have waited in the last few seconds, and Slowest names the worst place and its likely cause.
+	Delays  []Delay `json:"delays,omitempty"`
+	Slowest string  `json:"slowest,omitempty"`
+
 	Backups []Backup `json:"backups,omitempty"`
 	Notes   []string `json:"notes,omitempty"` // advice that does not change the level
 
@@ -142,6 +146,7 @@ func (c Cluster) Diagnose(reports []Report) Status {
 	}
 	s.Releases = Releases(reports)
 	s.addUp(reports)
+	s.findDelays(reports)
 	if len(c.OtherMap) > 0 {
 		rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return slices.Contains(c.OtherMap, r.Node.String()) })
 		s.unforked = &Status{Groups: c.arrange(rest), cluster: c}

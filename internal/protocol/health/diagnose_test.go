@@ -181,7 +181,7 @@ func TestQuantiles(t *testing.T) {
 	var w Waits
 	w.Add(100*time.Millisecond, 98) // a bound belongs to the bucket below it
 	w.Add(time.Minute, 2)
-	if median, slowest := w.QuantileMS(0.49), w.QuantileMS(0.99); median != 87.5 || slowest != 4000 {
+	if median, slowest := w.QuantileMS(0.49), w.QuantileMS(0.99); median != 87.5 || slowest != 32000 {
 		t.Errorf("got %v and %v", median, slowest)
 	}
 }

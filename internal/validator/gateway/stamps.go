@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/money"
 )
 
@@ -95,6 +94,6 @@ func (g *Gateway) submitStamped(swaps []protocol.Swap, tickets []ticket, passed 
 	case <-g.unstamped:
 	default: // the gateway has stopped
 	}
-	g.counters.stages.add(health.Stamping, began, next)
+	g.counters.stages.stamped(began, next)
 	g.submitAll(swaps[:kept], tickets[:kept])
 }

@@ -58,6 +58,14 @@ function drawAudit(audit) {
   );
 }
 
+function drawDelays({ delays = [], slowest = "" }) {
+  const cellsOf = (d) => [d.for, duration(d.mean_ms), duration(d.p99_ms), `${d.slowest} (${duration(d.slowest_mean_ms)})`];
+  const drawDelay = (d) => element("tr", "", ...cellsOf(d).map((text) => element("td", "", text)));
+  byId("delays").hidden = delays.length === 0;
+  byId("delays").querySelector("tbody").replaceChildren(...delays.map(drawDelay));
+  write("slowest", slowest);
+}
+
 async function press(button, path) {
   button.disabled = true;
   const response = await fetch(path, { method: "POST" }).catch(() => null);
@@ -117,6 +125,7 @@ function draw(state) {
   drawFigures(state);
   drawAudit(status.last_audit);
   drawJobs(state);
+  drawDelays(status);
   siteNames.forEach((_, site) => drawSite(state, site));
   byId("problems").replaceChildren(
     ...status.problems.map((problem) => element("li", problem.level, element("strong", "", problem.what), " ", problem.remedy)),
