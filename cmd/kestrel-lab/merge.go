@@ -13,8 +13,12 @@ import (
 	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
+// Turn --stages on before you choose what to speed up. It is off to keep the output short, and gains nothing, since the nodes
+// always measure. See journal/where-the-time-goes.md.
+const stagesUsage = "print where the time went to standard error: the wait at each stage, and how the machines spent the run"
+
 func mergeCommand() *cobra.Command {
-	var asJSON, table, brief bool
+	var asJSON, table, brief, stages bool
 	var seriesPath string
 	var logs []string
 	var trouble []float64
@@ -34,6 +38,9 @@ func mergeCommand() *cobra.Command {
 			if table {
 				record.PrintSeries(cmd.ErrOrStderr())
 			}
+			if stages {
+				record.PrintStages(cmd.ErrOrStderr())
+			}
 			if seriesPath != "" {
 				if err := writeSeries(seriesPath, record); err != nil {
 					return err
@@ -51,6 +58,7 @@ func mergeCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&table, "table", false, "print a table with a line for each second to standard error")
 	// This is off because it leaves figures out. Use it to see where a long wait went. It has no gain to measure. See journal/local-faults.md.
 	cmd.Flags().BoolVar(&brief, "brief", false, "print the main figures and the timelines in a few lines, as bench does")
+	cmd.Flags().BoolVar(&stages, "stages", false, stagesUsage)
 	cmd.MarkFlagsMutuallyExclusive("brief", "json")
 	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions, and to make the timelines")
 	cmd.Flags().Float64SliceVar(&trouble, "trouble", nil, "when a fault began and when it ended, in Unix seconds; for an outage, when the majority was lost and when it returned")

@@ -27,7 +27,7 @@ func (c *checkCount) add(reports []health.Report) {
 	}
 	for _, r := range reports {
 		if r.Validator != nil {
-			c.total.Verified += grown(r.Node, r.Validator.Stages[health.Verifying].Count())
+			c.total.Verified += grown(r.Node, r.StageOf(health.Verifying).All.Count())
 		} else if r.Checker != nil {
 			c.total.Stamped += grown(r.Node, r.Checker.Stamped)
 		}

@@ -130,12 +130,14 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 		endpoints[node], last[node] = c.Config.Endpoint(node), c.Usage(node)
 	}
 	servers, checks := &record.Servers, new(checkCount)
+	servers.Machines = []figures.Machine{{Name: r.Host}}
 	gather := func() []health.Report {
 		brief, cancel := context.WithTimeout(ctx, time.Second/2)
 		defer cancel()
 		reports := c.Admin.GatherAt(brief, endpoints)
 		checks.add(reports)
 		servers.Checks = checks.total
+		servers.Machines[0].Note(cputime.Read(), reports)
 		return reports
 	}
 	servers.CPUSeconds, servers.WriteCalls = map[string]float64{}, map[string]int64{}
@@ -168,6 +170,7 @@ func (r HostRun) measure(ctx context.Context, c *local.Cluster, uplink wan.Uplin
 				servers.ShardBytesPerCoin = max(servers.ShardBytesPerCoin, float64(last[report.Node].ResidentBytes)/float64(report.Shard.Coins))
 			}
 		}
+		servers.Machines[0].SentBytes += sent - lastSent
 		lastSent, lastBusy, lastStolen, record.Rows = sent, nowBusy, nowStolen, append(record.Rows, row)
 	}
 }

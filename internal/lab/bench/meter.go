@@ -34,6 +34,7 @@ type meter struct {
 	elections int64
 	leaders   string
 	checks    checkCount
+	machine   figures.Machine
 }
 
 func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
@@ -74,11 +75,12 @@ func minus(a, b []int64) (difference []int64) {
 	return difference
 }
 
-// countElections returns how many terms have begun so far, and marks a change of leaders. It also counts the checks.
+// countElections returns how many terms have begun so far, and marks a change of leaders. It also counts the checks and the stages.
 func (m *meter) countElections(reports []health.Report) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.checks.add(reports)
+	m.machine.Note(cputime.Read(), reports)
 	for _, r := range reports {
 		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Node.Role != protocol.Map && r.Replica.Term > before {
 			m.terms[r.Node.At(0)] = r.Replica.Term
@@ -146,7 +148,11 @@ func (m *meter) servers(ctx context.Context) *figures.Servers {
 		SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports),
 	}
 	m.mu.Lock()
-	s.Checks = m.checks.total
+	s.Checks, s.Machines = m.checks.total, []figures.Machine{m.machine}
+	s.Machines[0].Name, s.Machines[0].Stages = "this one", slices.Clone(m.machine.Stages)
+	for _, sent := range s.SiteBytes {
+		s.Machines[0].SentBytes += sent
+	}
 	m.mu.Unlock()
 	for _, role := range m.roles() {
 		usage := m.usage(role)

@@ -47,6 +47,7 @@ func (r *Record) AddHost(h *HostRecord) error {
 	}
 	s.WrittenBytes, s.IFMA = s.WrittenBytes+h.Servers.WrittenBytes, s.IFMA && h.Servers.IFMA
 	s.Verified, s.Stamped = s.Verified+h.Servers.Verified, s.Stamped+h.Servers.Stamped
+	s.Machines = append(s.Machines, h.Servers.Machines...)
 	s.ShardBytesPerCoin = max(s.ShardBytesPerCoin, h.Servers.ShardBytesPerCoin)
 	for second, row := range h.Rows {
 		if second == len(r.Resources) {

@@ -123,6 +123,7 @@ type Servers struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	SiteBytes         []int64            `json:"site_bytes"` // sent to other sites, by site
 	Elections         int64              `json:"elections"`
+	Machines          []Machine          `json:"machines,omitempty"`
 	Checks
 }
 

@@ -70,6 +70,9 @@ func (w *Waits) QuantileMS(q float64) float64 {
 	return milliseconds(min(time.Duration(units)*waitUnit, w.Longest))
 }
 
+// meanMS returns the mean wait of those that were answered.
+func (w *Waits) meanMS() float64 { return w.Answered.made().Mean() * waitUnit.Seconds() * 1000 }
+
 func milliseconds(d time.Duration) float64 { return Round(d.Seconds() * 1000) }
 
 // Round keeps one decimal, which is all that a run can vouch for.
