@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
@@ -26,12 +27,18 @@ func (in *intake) noteSent(w waiter, m *protocol.Submit) {
 	if m.Sent != 0 {
 		in.grants[w].sent = m.Sent
 	}
+	if len(m.Uses) > 0 {
+		in.grants[w].uses, in.grants[w].usesAt = m.Uses, in.now
+	}
 }
 
 // A grant is one validator's credit, in bytes.
 type grant struct {
 	sent  int64 // see [protocol.Submit.Sent]
 	limit int64 // see [protocol.Answers.Credit]
+
+	uses   []protocol.Use
+	usesAt time.Duration
 }
 
 // grantCredit renews every validator's limit. While the windows hold payments back, that is done as each batch leaves.
@@ -48,6 +55,16 @@ func (in *intake) grantCredit() {
 			g.limit = max(g.sent+int64(share-queued[w]), 1)
 		}
 	}
+}
+
+// busiest returns the sums of the uses that validators have lately told of.
+func (in *intake) busiest() (uses []protocol.Use) {
+	for _, g := range in.grants {
+		if in.now-g.usesAt < creditTime {
+			uses = append(uses, g.uses...)
+		}
+	}
+	return protocol.Busiest(uses)
 }
 
 // shareOf returns how many bytes any validator may have waiting. Those that have about the most share what the others leave of the total.

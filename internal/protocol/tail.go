@@ -39,24 +39,6 @@ func codeTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
 	}
 }
 
-// addTails ends a message with its items' tails, which an earlier release skips. They wait for no level, so that
-// every validator is sending them by the time that a stamp covers them.
-func addTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
-	if c.Reading() || anyTail(items, tail) {
-		c.Added(func(c *wire.Codec) { codeTails(c, items, tail) })
-	}
-}
-
-// addTailsAndCount is [addTails] for a message that has since gained a count of bytes.
-func addTailsAndCount[T any](c *wire.Codec, items []T, tail func(*T) *Tail, count *int64) {
-	if c.Reading() || anyTail(items, tail) || *count != 0 {
-		c.Added(func(c *wire.Codec) { codeTails(c, items, tail) })
-	}
-	if c.Reading() || *count != 0 {
-		c.Added(func(c *wire.Codec) { wire.UpTo(c, count, MaxSent) })
-	}
-}
-
 func anyTail[T any](items []T, tail func(*T) *Tail) bool {
 	for i := range items {
 		if tail(&items[i]).Known() {

@@ -114,7 +114,7 @@ func (c *client) dial(host *node, v *sender.Validator) {
 		if g := c.gateways[host]; g == nil || g.dead() { // this process has had no call yet
 			r, d := c.cluster, host.Process().(*dispatch.Dispatcher)
 			c.gateways[host] = &gateway{cluster: r, host: host, dispatcher: d, queue: intake.New(r.plan.layout, r.wall()), wake: env.Never}
-			c.gateways[host].queue.Credit = d.Credit
+			c.gateways[host].queue.Credit, c.gateways[host].queue.Compare = d.Credit, d.Compare
 		}
 		site := host.Node.Site
 		call := &submitCall{client: c, gateway: c.gateways[host], validator: v, serial: c.serial(), oneWay: c.cluster.plan.oneWay[c.home][site], outbox: intake.NewOutbox()}

@@ -73,7 +73,7 @@ func (g *gateway) admit(provider protocol.Site, serial string) (_ *intake.Accoun
 		}
 	}
 	if a.Account == nil {
-		a.Account, a.limit = intake.NewAccount(), -1
+		a.Account, a.limit = intake.NewAccountOf(providerAt(provider)), -1
 	}
 	if a.limit != limit {
 		a.limit = limit
@@ -149,7 +149,7 @@ func (g *gateway) submit() {
 	}
 	g.batch = nil
 	g.queue.Passed(len(tickets))
-	age := func(t ticket) time.Duration { return t.request().age + g.cluster.wall().Sub(t.job.Arrived) }
+	age := func(t ticket) time.Duration { return t.job.Age(g.cluster.wall()) }
 	intake.ByAge(swaps, tickets, age, func(swaps []protocol.Swap, tickets []ticket, age time.Duration) {
 		payments := make([][]byte, len(tickets))
 		for i, t := range tickets {

@@ -108,12 +108,12 @@ func (c *submitCall) read() {
 		}
 		batch := c.unread[0]
 		c.batches, c.bytes = c.batches-1, c.bytes-sizeOf(batch)
-		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs), ageMS: batch.AgeMs}
+		r := &request{call: c, first: c.received, payments: batch.Payments, ageMS: batch.AgeMs}
 		for _, raw := range batch.Payments {
 			r.swaps = append(r.swaps, c.client.swaps[&raw[0]])
 		}
 		c.received += uint64(len(r.swaps))
-		c.outbox.NoteReceived(c.received, r.age > 0)
+		c.outbox.NoteReceived(c.received, r.ageMS > 0)
 		g.queue.Admit(c.flow, r, len(r.swaps), now)
 		g.queue.ChargeTraffic(c.account, intake.MessagePrice(len(r.swaps))+float64(sizeOf(batch))*intake.BytePrice, now)
 	}
@@ -163,7 +163,6 @@ type request struct {
 	first    uint64 // the number of its first payment
 	payments [][]byte
 	swaps    []*protocol.Swap
-	age      time.Duration // that is believed
 	ageMS    uint32
 }
 

@@ -63,3 +63,21 @@ func (d *Dispatcher) countCredit(now time.Duration) {
 
 // Credit returns how many more payments the coordinators have room for. Any goroutine may call it.
 func (d *Dispatcher) Credit() int { return int(d.credit.Load()) }
+
+// Compare takes the uses of this validator's busiest providers, which it keeps, and returns any news of the cluster's. Any goroutine may call it.
+func (d *Dispatcher) Compare(own []protocol.Use) []protocol.Use {
+	d.ownUses.Store(&own)
+	if all := d.allUses.Swap(nil); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// passOnUses has the latest uses go with the next Submit to each home.
+func (d *Dispatcher) passOnUses() {
+	if own := d.ownUses.Swap(nil); own != nil {
+		for _, h := range d.known.Load().groups {
+			h.submit.Uses = *own
+		}
+	}
+}

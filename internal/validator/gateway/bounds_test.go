@@ -97,7 +97,7 @@ func TestUnfinishedMessagesOfAllACallersStreamsAreBounded(t *testing.T) {
 // Each call has a handler of its own, but all of a caller's calls must wait for the same lock to be decoded.
 func TestAllOfACallersCallsUseItsOwnCodecs(t *testing.T) {
 	r, busy := newRig(t), new(sync.Mutex)
-	caller := newAccount()
+	caller := newAccount("")
 	caller.codecs = connect.WithCodec(codec{"json", busy})
 	request := httptest.NewRequest(http.MethodPost, apiconnect.ProviderServiceInfoProcedure, strings.NewReader("{}"))
 	request.Header.Set("Content-Type", "application/json")
@@ -140,7 +140,7 @@ func TestOneCallerCannotUseUpASmallValidatorsMemory(t *testing.T) {
 	const callBytes, collectorsFactor = 64 << 10, 2
 	config := newRig(t).config
 	config.MemoryBytes = 1 << 30
-	pools, hoarder := New(config).callers.pools, newAccount()
+	pools, hoarder := New(config).callers.pools, newAccount("")
 	for pools.multiplexed.Take(&hoarder.multiplexed, 1) || pools.calls.Take(&hoarder.calls, 1) {
 	}
 	held := hoarder.multiplexed.Load()*receiveWindowBytes + hoarder.calls.Load()*callBytes + maxCallBytes

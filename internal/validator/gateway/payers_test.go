@@ -42,7 +42,7 @@ func TestARichCustomerCannotStopASmallerPayroll(t *testing.T) {
 
 func TestALonePayerCanUseEachDaysWholeRation(t *testing.T) {
 	const perDay, days = 10_000, 10
-	r, now := &newAccount().ration, time.Now()
+	r, now := &newAccount("").ration, time.Now()
 	r.set(perDay, now)
 	for minute := range days * 24 * 60 {
 		now, ref := now.Add(time.Duration(minute)*time.Minute), protocol.Ref{Expiry: int64(minute)}

@@ -34,7 +34,7 @@ func TestPaymentsThatAddNothingLeaveTheRationAlone(t *testing.T) {
 // Its provider has taken each payment to another validator, or has given it up.
 func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	const window = time.Minute
-	r, now := &newAccount().ration, time.Now()
+	r, now := &newAccount("").ration, time.Now()
 	r.set(1000, now)
 	outcomes := []protocol.Answer{protocol.Confirmed, protocol.Expired, protocol.Undecided, protocol.Unavailable}
 	for i := range outcomes {

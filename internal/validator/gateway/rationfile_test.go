@@ -37,7 +37,7 @@ func TestARestartGrantsNoFreshRation(t *testing.T) {
 func TestARationIsEarnedWhileItsValidatorIsDown(t *testing.T) {
 	now := time.Now()
 	for ago, want := range map[time.Duration]float64{-time.Hour: 200, 12 * time.Hour: 700, 48 * time.Hour: 1000} {
-		r := &newAccount().ration
+		r := &newAccount("").ration
 		r.set(1000, now)
 		if r.resume(rationUse{800, now.Add(-ago)}, now); r.coins.Balance(now) != want {
 			t.Errorf("after %s, %v coins are left", ago, r.coins.Balance(now))

@@ -105,6 +105,8 @@ func (c *fakeCore) Flush() {}
 
 func (c *fakeCore) Postponement(time.Duration) time.Duration { return 0 }
 
+func (c *fakeCore) Compare([]protocol.Use) []protocol.Use { return nil }
+
 func (c *fakeCore) Credit() int {
 	if c.noCredit.Load() {
 		return 0

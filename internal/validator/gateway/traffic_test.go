@@ -42,7 +42,7 @@ func TestACallWithAPaymentCostsLessTrafficThanOneAndInfoMore(t *testing.T) {
 }
 
 func TestOnlyOneCallersSmallCallsShareAHandler(t *testing.T) {
-	r, a := newRig(t), newAccount()
+	r, a := newRig(t), newAccount("")
 	handler := func(a *account, path string, bytes int64) http.Handler {
 		return r.handlerOf(&http.Request{URL: &url.URL{Path: path}, ContentLength: bytes}, a)
 	}
@@ -54,7 +54,7 @@ func TestOnlyOneCallersSmallCallsShareAHandler(t *testing.T) {
 	for name, other := range map[string]http.Handler{
 		"a large call":           handler(a, path, smallCallBytes+1),
 		"a call of unknown size": handler(a, path, -1),
-		"another caller":         handler(newAccount(), path, 0),
+		"another caller":         handler(newAccount(""), path, 0),
 		"another method":         handler(a, apiconnect.ProviderServiceSubmitProcedure, 0),
 	} {
 		if other == shared {

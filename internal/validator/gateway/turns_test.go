@@ -26,7 +26,7 @@ func TestAGatewayOnOneThreadAsksForMoreOnlyOnceItIsBehind(t *testing.T) {
 		waited time.Duration
 		asked  int32
 	}{{-time.Minute, 0}, {-time.Minute, 0}, {2 * behindAfter, 0}, {-time.Minute, 1}, {-time.Minute, 1}} {
-		a, got := newAccount(), newAnswers[api.Reason](2)
+		a, got := newAccount(""), newAnswers[api.Reason](2)
 		g.queue.Admit(a.Calls, g.newSubmission(a, [][]byte{r.payment().Encode(), forged(r.payment())}, 0, got.put), 2, time.Now().Add(-c.waited))
 		<-got.done
 		answers := []api.Reason{got.list[0].Get(), got.list[1].Get()}
