@@ -14,10 +14,9 @@ import (
 // The rating may be wrong, or all links may be as thin. So a third as much is expected of the successor
 // of a leader that fell short, and the group returns to its full expectation only over minutes.
 type shortfall struct {
-	discount  float64 // see [Legacy]
-	offered   float64 // bytes a second, over about a tick
-	lost      time.Duration
-	inherited bool // the last leader had a discount too
+	discount float64 // see [Legacy]
+	offered  float64 // bytes a second, over about a tick
+	lost     time.Duration
 }
 
 // burstLoss is more than is lost over a burst of one second, if the link carries a third of it.
@@ -59,12 +58,8 @@ func (q *Queue[T]) Short() bool { return q.shortfall.lost > q.mayLose() }
 
 // nextDiscount rises before the leader makes way, so that it is in the log by then.
 func (q *Queue[T]) nextDiscount() int {
-	if q.shortfall.lost <= q.mayLose()/2 {
-		return int(q.shortfall.discount)
+	if q.shortfall.lost > q.mayLose()/2 {
+		return int(float64(q.Expected()) - q.owed()/3)
 	}
-	next := q.owed() / 3
-	if !q.shortfall.inherited { // the next link may be as thin, and a second move scatters the leaders
-		next = max(next, min(q.before, q.owed()))
-	}
-	return max(int(float64(q.Expected())-next), 1)
+	return int(q.shortfall.discount)
 }
