@@ -24,6 +24,9 @@ type asker struct {
 func (s *Server) noteRequest(from protocol.Node, request protocol.Message) {
 	if orders, ok := request.(*protocol.Orders); ok && len(orders.Prepares) > 0 || request.Kind() == protocol.KindMoveOrder {
 		s.busyUntil = s.env.Now() + timing.GiveUp
+		if from.Role == protocol.Coordinator {
+			s.callers[from.Group] = caller{askingUntil: s.busyUntil, blamesUntil: s.callers[from.Group].blamesUntil}
+		}
 	}
 	if kind := request.Kind(); from.Role != protocol.Validator || kind == protocol.KindAuditEnd || kind == protocol.KindPlacementAsk {
 		return
@@ -104,11 +107,36 @@ func (s *Server) takeBlame(from protocol.Node, blamedTerm uint64) {
 	case blamedTerm != 0 && blamedTerm < term: // that leader has gone
 	case !led && from.Role == s.Self.Role:
 		s.sendDirect(from, &protocol.Leading{Site: s.Self.Site})
+	case from.Role == protocol.Coordinator && s.Self.Role == protocol.Shard:
+		if s.halfBlame(from.Group) {
+			s.replica.Blame()
+		}
 	case from.Role != protocol.Validator:
 		s.replica.Blame()
 	default:
 		s.replica.Unanswered(from.Site, s.askingSites())
 	}
+}
+
+// A caller is a coordinator, as a shard's replica knows it.
+type caller struct{ askingUntil, blamesUntil time.Duration }
+
+// halfBlame takes a coordinator's blame, and reports whether half of them now blame this shard's leader. One that alone waits in vain
+// is probably at fault itself, and moves only its own leader. Only the shard's leader knows which have no payments for it, and leaves those out.
+func (s *Server) halfBlame(from uint16) bool {
+	now := s.env.Now()
+	s.callers[from] = caller{askingUntil: now + timing.GiveUp, blamesUntil: now + timing.Failover}
+	asking, blaming := 0, 0
+	for _, group := range s.topology.Coordinators {
+		c := s.callers[group]
+		if now < c.askingUntil || !s.Leads() {
+			asking++
+		}
+		if now < c.blamesUntil {
+			blaming++
+		}
+	}
+	return blaming > 0 && 2*blaming >= asking
 }
 
 // takeExcuse notes that a group of our role has no leader. Its replica at our own site may merely share our fault.

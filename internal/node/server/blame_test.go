@@ -30,3 +30,25 @@ func TestOnlyAnAnswerEndsALeadersHoldOnAPayment(t *testing.T) {
 		t.Error("the answer has not ended it")
 	}
 }
+
+func TestAShardIsBlamedOnlyByHalfOfItsCoordinatorsAtOnce(t *testing.T) {
+	clock, layout := &setClock{now: time.Minute}, protocol.Layout{Coordinators: 5, Shards: 1}
+	s := &Server{env: env.NewSender(clock), callers: map[uint16]caller{}, topology: new(layout.Topology())}
+	if s.halfBlame(0) || s.halfBlame(0) || s.halfBlame(1) || !s.halfBlame(2) {
+		t.Error("it should take three of the five")
+	}
+	if clock.now += time.Second; s.halfBlame(3) {
+		t.Error("old blame counts")
+	}
+
+	s.term.Set(1)
+	if clock.now += time.Minute; !s.halfBlame(0) {
+		t.Error("the leader waits for coordinators that have no payments for it")
+	}
+	for group := range uint16(3) {
+		s.noteRequest(protocol.Node{Role: protocol.Coordinator, Group: group}, &protocol.Orders{Prepares: make([]protocol.Prepare, 1)})
+	}
+	if s.halfBlame(0) {
+		t.Error("one of three that have payments for it is enough")
+	}
+}
