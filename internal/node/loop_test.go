@@ -39,7 +39,7 @@ func (laborious) Step() time.Duration { return env.Never }
 
 func (p laborious) Receive(_ protocol.Node, frame []byte) error {
 	time.Sleep(time.Millisecond)
-	p.took <- env.IsNewWork(frame)
+	p.took <- env.LineOf(frame) == env.NewWorkLine
 	return nil
 }
 
@@ -64,6 +64,38 @@ func TestABurstOfNewWorkGetsAThirdOfABusyLoop(t *testing.T) {
 		for range 110 { // and it has all the time once nothing else waits
 			<-p.took
 		}
+	})
+}
+
+// patient takes a millisecond over each frame, and notes when it took a heartbeat.
+type patient struct {
+	laborious
+	heard chan time.Time
+}
+
+func (p patient) Receive(_ protocol.Node, frame []byte) error {
+	if protocol.KindOf(frame) == protocol.KindRaftUrgent {
+		p.heard <- time.Now()
+	}
+	time.Sleep(time.Millisecond)
+	return nil
+}
+
+func TestAHeartbeatWaitsBehindNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), patient{heard: make(chan time.Time, 1)}
+		for range 500 {
+			l.deliver(protocol.Node{}, []byte{byte(protocol.KindSubmit)})
+			l.deliver(protocol.Node{}, []byte{byte(protocol.KindVotes)})
+		}
+		go l.run(t.Context(), p)
+		time.Sleep(100 * time.Millisecond)
+		sent := time.Now()
+		l.deliver(protocol.Node{}, []byte{byte(protocol.KindRaftUrgent)})
+		if waited := (<-p.heard).Sub(sent); waited > 10*time.Millisecond {
+			t.Errorf("it waited %v", waited)
+		}
+		time.Sleep(time.Second) // for the rest
 	})
 }
 

@@ -15,9 +15,9 @@ func (r *Replica) IdleTrip() time.Duration { return r.table.IdleTrip(&r.self) }
 func (r *Replica) FollowerTrip() time.Duration { return r.table.FollowerTrip() }
 
 // Queued returns how much longer a leader's entries take than they would in an idle log. Its round
-// trips count too, since requests wait for a busy leader before they are entries, and so do heartbeats.
+// trips count too, and the time for which requests wait before they are entries.
 func (r *Replica) Queued() time.Duration {
-	return min(max(r.status.CommitTime, r.self.Delay, r.table.FollowerTrip(), r.IdleTrip())-r.IdleTrip(), timing.GiveUp)
+	return min(max(r.status.CommitTime, r.self.Delay, r.table.FollowerTrip()+r.load.Backlog, r.IdleTrip())-r.IdleTrip(), timing.GiveUp)
 }
 
 // RoundTrip returns the time of a majority's round trip and a write, or [timing.RoundTrip] if that is longer.

@@ -12,7 +12,7 @@ import (
 
 func (r *Replica) leadershipInput() leadership.Input {
 	return leadership.Input{
-		Table: &r.table, Own: &r.self, OutOfTurn: r.outOfTurn, Stopping: r.leaving, Wall: r.wall,
+		Table: &r.table, Own: &r.self, OutOfTurn: r.outOfTurn, Stopping: r.leaving, Wall: r.wall, Load: r.load,
 		Leader: r.status.Leader, LeaderHeardAt: r.status.LeaderHeardAt, Full: r.status.Full,
 	}
 }

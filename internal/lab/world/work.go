@@ -69,7 +69,7 @@ func (l *life) advance(k *worker) {
 	w, done := l.host.world, k.done
 	l.working = slices.DeleteFunc(l.working, func(other *worker) bool { return other == k })
 	w.idle = append(w.idle, k)
-	l.after(w.Between(0, workDelay), func() { done(); l.step() })
+	w.queue.push(w.now+w.Between(0, workDelay), action{life: l, run: func() { done(); l.step() }, done: true})
 }
 
 // awaitDisk suspends background work for the length of a sync. A sync on the

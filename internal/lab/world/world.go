@@ -79,6 +79,7 @@ type action struct {
 	run   func()
 	life  *life // if set, run is part of this life and dies with it
 	aside bool  // it runs beside the life's process, however busy that is
+	done  bool  // it ends some background work
 
 	from, to *Host // if set, the frame arrives
 	frame    []byte

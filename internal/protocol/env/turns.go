@@ -6,20 +6,48 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// IsNewWork reports whether a frame brings payments, and so waits in a line of its own; see [Turns].
-func IsNewWork(frame []byte) bool { return protocol.KindOf(frame) == protocol.KindSubmit }
+// A Line is one of the queues in which events wait for a busy node.
+type Line uint8
 
-// Turns shares a busy node's time between new work and all else, such as its log, its heartbeats and its votes.
-// While both wait, new work gets a third. With more, a burst would make a sound leader late merely by arriving.
-// With none, a leader whose processor is too slow for the usual load would look well to its followers.
+// The lines, the most urgent first.
+const (
+	RaftLine    Line = iota // heartbeats, votes, entries, acknowledgements, and writes that have finished
+	OtherLine               // requests, answers and all else
+	NewWorkLine             // payments
+	Lines       = 3
+)
+
+// LineOf returns the line in which a frame waits.
+func LineOf(frame []byte) Line {
+	switch protocol.KindOf(frame) {
+	case protocol.KindRaftUrgent, protocol.KindRaftLog:
+		return RaftLine
+	case protocol.KindSubmit:
+		return NewWorkLine
+	}
+	return OtherLine
+}
+
+// Turns shares a busy node's time among its lines. While a more urgent line waits, a line gets at most a third.
+// So a heartbeat waits for one event of each other line, however long those are, and yet none of them is starved.
 type Turns struct {
-	newWorkAt time.Duration
+	dueAt [Lines]time.Duration
 }
 
-// NewWorkIsNext reports whether new work, if any waits, goes before whatever else does.
-func (t *Turns) NewWorkIsNext(now time.Duration, othersWait bool) bool {
-	return !othersWait || now >= t.newWorkAt
+// Next returns the line whose turn it is, given which have something waiting. At least one must.
+func (t *Turns) Next(now time.Duration, waits func(Line) bool) (next Line) {
+	for line := NewWorkLine; line < Lines; line-- {
+		if !waits(line) {
+			continue
+		}
+		if next = line; now >= t.dueAt[line] {
+			break
+		}
+	}
+	return next
 }
 
-// TookNewWork notes when the work on one such frame began and ended.
-func (t *Turns) TookNewWork(began, ended time.Duration) { t.newWorkAt = ended + 2*(ended-began) }
+// Took notes when the work on one event began and ended. Raft's line is then next, unless that work took no time.
+func (t *Turns) Took(line Line, began, ended time.Duration) {
+	t.dueAt[line] = ended + 2*(ended-began)
+}

@@ -80,13 +80,12 @@ func (s *blame) mayBeBlamed() bool {
 func (s *blame) OnTime() bool {
 	s.look()
 	v, limit := s.view, timing.Stretch(2*allowance, 2, s.RoundTrip())
-	// Heartbeats wait for a busy leader in the same line as the requests that are not yet entries.
 	echoed := func(p *peers.Peer) bool { return v.Now-p.AnsweredAt < limit+p.Pause()+v.Own.Pause() }
 	if v.Own.Leads {
-		return v.Own.Delay < limit && v.Count(echoed) > 0
+		return v.Own.Delay+v.Load.Backlog < limit && v.Count(echoed) > 0
 	}
 	leader := &v.Peers[v.Leader.Site()]
-	return s.HasLeader() && leader.Delay < limit && echoed(leader)
+	return s.HasLeader() && leader.Delay+leader.Backlog < limit && echoed(leader)
 }
 
 // CutOff reports whether we have just lost all four peers, or they us, for longer than a blackout that is put up with. The

@@ -21,6 +21,7 @@ type clock struct {
 	loneStallAt time.Duration
 	slack       slack
 	noise       noise
+	speed       speed
 }
 
 // look takes a fresh input. Every exported method that reads the input begins with it.
@@ -29,6 +30,7 @@ func (s *clock) look() { *s.view = s.input() }
 // tick takes the samples of a tick that is due.
 func (s *clock) tick(next time.Duration) {
 	v := s.view
+	s.speed.sample(v, s.stalled())
 	if s.stalled() {
 		if s.tickAt-s.stalledAt >= min(v.Now-s.tickAt, timing.Failover) {
 			s.loneStallAt = v.Now

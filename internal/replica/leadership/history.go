@@ -30,6 +30,7 @@ type leaderTerm struct {
 	evicted bool
 	follows bool // another group's leader at its site has been evicted, and it is to go too
 	planned bool // its leader has named a successor
+	slow    bool // and said that it was slow; see speed.go
 }
 
 // settle is told whether the leader is now behind, or blamed.
@@ -50,6 +51,12 @@ func (s *history) HasLeader() bool {
 func (s *history) hasLeader(within time.Duration) bool {
 	v := s.view
 	return v.Own.Leads || v.Leader != 0 && v.Now-v.LeaderHeardAt < s.leaderPause()+within
+}
+
+// leaderIsSlow reports whether the last leader, who may be ourselves, says that its machine is slow.
+func (s *history) leaderIsSlow() bool {
+	v, site := s.view, s.lastLeader.leader
+	return site == v.Own.ID.Site() && s.speed.slow || v.Peers[site].Slow
 }
 
 // leaderPause returns the pause that our leader has announced.

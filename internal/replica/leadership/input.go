@@ -3,6 +3,7 @@ package leadership
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -15,9 +16,10 @@ type Input struct {
 	Leader        peers.ID      // of our term, or 0 if none is known
 	LeaderHeardAt time.Duration // when its last heartbeat or entry arrived
 	Wall          time.Time     // our own time of day
-	Stopping      bool          // the process is to end as soon as we no longer lead
-	Full          bool          // as many entries wait to be applied as may, so we ask for no more
-	OutOfTurn     bool          // groups may not now return to their preferred sites
+	Load          env.Load
+	Stopping      bool // the process is to end as soon as we no longer lead
+	Full          bool // as many entries wait to be applied as may, so we ask for no more
+	OutOfTurn     bool // groups may not now return to their preferred sites
 }
 
 func (v *Input) allFive() bool { return v.AllFive(v.Own.Rejoin) }

@@ -124,7 +124,7 @@ func (s *verdict) ownFitness() peers.Fitness {
 	switch {
 	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
-	case s.wasSlow, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
+	case s.wasSlow, s.speed.slow, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)
 	}
 	return min(fitness, s.fitnessByHistory(v.Own.ID.Site()))

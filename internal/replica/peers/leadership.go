@@ -17,12 +17,15 @@ type Leadership struct {
 	Blames          bool // it has just been told that the leader is not delivering
 	Unechoed        bool // it gets a validator's trials, and the leader does not echo them when it passes them on
 	Gaining         bool // it is behind, and has lately come nearer
+	Slow            bool // most of its peers' machines are clearly quicker, and that would hold up a leader
 	Fitness         Fitness
 	Rank            int              // of its site, in its own copy of the ranking
 	Reach           protocol.SiteSet // the peers that it is in touch with
 	MajorityTrip    time.Duration    // its round trip to its quickest majority, or a longer one of late; zero if unknown
 	Stall           time.Duration    // how late its loop has lately been for its timers
 	Trip            time.Duration    // see [Table.FollowerTrip]; more if it keeps being stopped
+	Backlog         time.Duration    // how long requests now wait for its loop
+	Speed           int              // the least [env.Load.Speed] that it has lately had; zero if unknown
 	Complaint       uint64           // the last term whose leader it found too slow, or did not hear
 	Successor       ID               // from a leader: who should stand as soon as it holds the whole log
 }

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/protocol/env"
+)
+
+// A gauge measures the loop's [env.Load]. The loop has lost the time in which it had work and the process used no processor:
+// it was stopped, or waited for a core, or its host had the core. Time that the process spends on anything is not lost, so its own load never slows it.
+type gauge struct {
+	used  func() time.Duration // the process's processor time, or nil if nothing is to be measured
+	meter env.Meter
+
+	at, usedAt time.Duration // the last reading
+	wanted     time.Duration // since then
+
+	timer  pace.Timer
+	trials [3]time.Duration // of the fixed work; the quickest was not interrupted
+	sum    uint64           // of that work, or the compiler could leave it out
+}
+
+// fixedWork is hashed to compare processors. Peers of other releases go by it too, so neither its size nor the hash may change.
+var fixedWork [4 << 10]byte
+
+// worked notes that the loop has had work from one moment until now.
+func (g *gauge) worked(from, now time.Duration) {
+	if g.wanted += now - from; g.used == nil || now-g.at < longestRun { // a reading is a system call
+		return
+	}
+	used := g.used()
+	g.meter.Add(now, g.wanted, max(g.wanted-(used-g.usedAt), 0))
+	g.at, g.usedAt, g.wanted = now, used, 0
+	if g.timer.Due(now, loadPeriod) {
+		began, hash := time.Now(), fnv.New64a()
+		hash.Write(fixedWork[:])
+		g.sum, g.trials = hash.Sum64(), [...]time.Duration{time.Since(began), g.trials[0], g.trials[1]}
+	}
+}
+
+func (g *gauge) load(now time.Duration) env.Load { return g.meter.Load(now, slices.Min(g.trials[:])) }

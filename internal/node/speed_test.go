@@ -1,0 +1,33 @@
+package node
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestOnlyTimeWithoutACoreMakesALoopSlow(t *testing.T) {
+	const period = 40 * time.Millisecond
+	for name, c := range map[string]struct {
+		wanted, used time.Duration // in each period
+		share        float64
+	}{
+		"quiet":                         {period / 20, period / 20, 1},
+		"full":                          {period, period, 1},
+		"full, beside its other thread": {period, 2 * period, 1},
+		"full and robbed":               {period, period / 2, 0.5},
+		"half full and robbed":          {period / 2, period / 4, 0.5},
+	} {
+		var now, used time.Duration
+		g := gauge{used: func() time.Duration { return used }}
+		for range 50 {
+			now, used = now+period, used+c.used
+			g.worked(now-c.wanted, now)
+		}
+		g.trials = [...]time.Duration{time.Second, time.Second, time.Minute}
+		load := g.load(now)
+		if math.Abs(load.Speed-c.share) > 0.1 || math.Abs(load.Busy-float64(c.wanted)/float64(period)) > 0.06 {
+			t.Errorf("a loop that is %s has the load %+v", name, load)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// newSpeedRig returns a replica that has long been as quick as any, beside peers of the given speeds.
+func newSpeedRig(self protocol.Site, speeds [protocol.Sites]int) *rig {
+	s := newRig(self)
+	for site, h := range s.says {
+		if h != nil {
+			h.Speed = speeds[site]
+		}
+	}
+	s.view.Load = env.Load{Speed: 100}
+	s.until(time.Second, HandOver)
+	return s
+}
+
+func TestASlowLeaderHandsOverToTheFirstFollowerThatIsQuicker(t *testing.T) {
+	s := newSpeedRig(0, [...]int{0, 71, 100, 100, 100})
+	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
+	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), peers.CalmInterval)
+	if s.view.Own.Successor != peers.FoundingID(2) {
+		t.Errorf("the successor is at site %s", s.view.Own.Successor.Site())
+	}
+}
+
+func TestALeaderStaysUnlessItIsBothSlowAndBusy(t *testing.T) {
+	for name, c := range map[string]struct {
+		load  env.Load
+		peers [protocol.Sites]int
+	}{
+		"it is only full":                 {env.Load{Speed: 80, Busy: 1}, [...]int{0, 100, 100, 100, 100}},
+		"it has little to do":             {env.Load{Speed: 50, Busy: 0.2}, [...]int{0, 100, 100, 100, 100}},
+		"most are as slow":                {env.Load{Speed: 50, Busy: 1}, [...]int{0, 50, 50, 100, 100}},
+		"its peers are of an old release": {env.Load{Speed: 50, Busy: 1}, [protocol.Sites]int{}},
+		"it does not know its speed":      {env.Load{Busy: 1}, [...]int{0, 100, 100, 100, 100}},
+	} {
+		s := newSpeedRig(0, c.peers)
+		if s.view.Load = c.load; s.until(time.Minute, HandOver) < time.Minute {
+			t.Errorf("%s, and it handed over", name)
+		}
+	}
+}
+
+func TestASlowFollowerIsReluctantUntilItHasBeenQuickForAWhile(t *testing.T) {
+	s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+	for _, phase := range []struct {
+		speed float64
+		lasts time.Duration
+		want  peers.Fitness
+	}{{50, 300 * ms, peers.Willing}, {50, time.Minute, peers.Reluctant}, {100, time.Second, peers.Reluctant}, {100, 2 * time.Second, peers.Willing}} {
+		s.view.Load = env.Load{Speed: phase.speed, Busy: 0.2}
+		if s.until(phase.lasts, Stand); s.view.Own.Fitness != phase.want {
+			t.Errorf("after %v at a speed of %v its fitness is %d", phase.lasts, phase.speed, s.view.Own.Fitness)
+		}
+	}
+}
