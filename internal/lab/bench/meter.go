@@ -33,6 +33,8 @@ type meter struct {
 	terms     map[protocol.Node]uint64 // the highest of each group, by its replica at the first site
 	elections int64
 	leaders   string
+	checks    checkCount
+	machine   figures.Machine
 }
 
 func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
@@ -73,10 +75,12 @@ func minus(a, b []int64) (difference []int64) {
 	return difference
 }
 
-// countElections returns how many terms have begun so far, and marks a change of leaders.
+// countElections returns how many terms have begun so far, and marks a change of leaders. It also counts the checks and the stages.
 func (m *meter) countElections(reports []health.Report) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.checks.add(reports)
+	m.machine.Note(cputime.Read(), reports)
 	for _, r := range reports {
 		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Node.Role != protocol.Map && r.Replica.Term > before {
 			m.terms[r.Node.At(0)] = r.Replica.Term
@@ -143,6 +147,13 @@ func (m *meter) servers(ctx context.Context) *figures.Servers {
 		CPUSeconds: map[string]float64{}, WriteCalls: map[string]int64{}, IFMA: ed25519x8.UsesIFMA(),
 		SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports),
 	}
+	m.mu.Lock()
+	s.Checks, s.Machines = m.checks.total, []figures.Machine{m.machine}
+	s.Machines[0].Name, s.Machines[0].Stages = "this one", slices.Clone(m.machine.Stages)
+	for _, sent := range s.SiteBytes {
+		s.Machines[0].SentBytes += sent
+	}
+	m.mu.Unlock()
 	for _, role := range m.roles() {
 		usage := m.usage(role)
 		s.CPUSeconds[role.String()] = (usage.CPU - m.before[role].CPU).Seconds()
