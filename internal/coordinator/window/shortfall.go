@@ -45,9 +45,9 @@ func (q *Queue[T]) countShortfall(now time.Duration) {
 }
 
 // mayLose returns the shortfall that is put up with. It grows while all links are long, since any leader would lose that time.
-// A leader that delivers more than it usually did may only have a burst, to which a hand-over would add half a second.
+// One that was not quiet may only have a burst, and is evicted if it cannot carry the usual load.
 func (q *Queue[T]) mayLose() time.Duration {
-	if q.carried > q.before && !q.leaps() {
+	if !q.leaps() {
 		return burstLoss
 	}
 	return max(standsAfter, 5*q.conditions.IdleTrip)
