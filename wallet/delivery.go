@@ -68,9 +68,8 @@ func (s *Store) Deliveries(wanted func(address string, ref money.Ref) bool, most
 				continue
 			}
 			name, _, _ := strings.Cut(string(key[1:]), "\x00")
-			if p, found := s.account(tx, name).payment(d.Ref); found && !p.pending() && p.mayHavePaid() {
-				receipt, _ := p.decode().Receipt()
-				all = append(all, Delivery{name, d.URL, receipt})
+			if due, isDue := s.account(tx, name).due(d); isDue {
+				all = append(all, due)
 			}
 		}
 		return nil
@@ -79,6 +78,39 @@ func (s *Store) Deliveries(wanted func(address string, ref money.Ref) bool, most
 		return nil, err
 	}
 	return all, nil
+}
+
+func (a account) due(d delivery) (_ Delivery, isDue bool) {
+	p, found := a.payment(d.Ref)
+	if !found || p.pending() || !p.mayHavePaid() {
+		return Delivery{}, false
+	}
+	receipt, _ := p.decode().Receipt()
+	return Delivery{a.name, d.URL, receipt}, true
+}
+
+// DeliveryOf returns the receipt of an owner's payment, if that is among the [Store.Deliveries].
+func (s *Store) DeliveryOf(owner string, ref money.Ref) (due Delivery, isDue bool, _ error) {
+	err := s.db.ViewPart(owner, func(tx *kv.Tx) error {
+		var d delivery
+		if a := s.account(tx, owner); load(tx, a.deliveryKey(ref), &d) {
+			due, isDue = a.due(d)
+		}
+		return nil
+	})
+	return due, isDue && err == nil, err
+}
+
+// OnDelivery has the store call due, which must not wait, when a call has left a receipt to be delivered.
+// That only saves time: some are told twice, and some are found only by [Store.Deliveries], as after a crash.
+func (s *Store) OnDelivery(due func(Delivery)) { s.onDelivery.Store(&due) }
+
+func (s *Store) announceDelivery(owner string, ref money.Ref) {
+	if tell := s.onDelivery.Load(); tell != nil {
+		if d, isDue, _ := s.DeliveryOf(owner, ref); isDue {
+			(*tell)(d)
+		}
+	}
 }
 
 // Delivered records that a receipt has been taken.
