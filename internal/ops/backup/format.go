@@ -17,6 +17,7 @@
 // The store holds:
 //
 //	identity                      the [Record.Store] of all its records
+//	probe                         in S3 only; see package store
 //	index/NUMBER                  a [Record], about one a second
 //	objects/THOUSANDS/NUMBER-SUM  a run of log, a piece of a file, a list of such pieces, a [Base], or part of a [Setup]
 //	objects/.../NUMBER-SUM.partN  the rest of one that is too large for the store

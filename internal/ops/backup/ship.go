@@ -140,7 +140,7 @@ func (s *shipper) locked(do func()) {
 func (s *shipper) persist(ctx context.Context, write func() error) error {
 	for {
 		err := write()
-		if errors.Is(err, store.ErrKeysExpired) { // its unit starts it again, and reads the keys afresh
+		if errors.Is(err, store.ErrKeysExpired) || errors.Is(err, store.ErrUnconditional) { // its unit starts it again, and reads its settings afresh
 			s.fail(err)
 		}
 		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {

@@ -97,7 +97,7 @@ func (d dripping) Read(b []byte) (int, error) {
 }
 
 func (d dripping) open() Store {
-	return Only(s3{client: must(minio.New("s3.test", &minio.Options{Region: "us-east-1", Transport: d})), bucket: "bucket"}, "")
+	return Only(&s3{client: must(minio.New("s3.test", &minio.Options{Region: "us-east-1", Transport: d})), bucket: "bucket"}, "")
 }
 
 func TestEveryCallEndsOnceItStallsButNotWhileItGetsOn(t *testing.T) {

@@ -7,14 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"kestrel.example/kestrel/internal/base/sleep"
 )
 
 // S3Options say where an S3 service is, and how to sign in. Nothing is looked up anywhere else.
@@ -28,9 +33,22 @@ type S3Options struct {
 // ErrKeysExpired is final for a process, which can read its environment only once.
 var ErrKeysExpired = errors.New("AWS_SESSION_TOKEN has expired, so run this again with new keys")
 
+// ErrUnconditional is final too. Two backups, or two restores of one ledger, could each believe that a name was theirs.
+var ErrUnconditional = errors.New("this S3 service ignores If-None-Match, so it would replace objects. " +
+	"Use a service that honours it, or a directory. A store that is here already can still be read: copy it there")
+
+const (
+	// probeName is that of an object which is only written to see that it cannot be replaced. It stays, so a backup's keys need no right to delete.
+	probeName = "probe"
+	// A write that collides with another is tried so many times. The pause doubles, and adds up to less than 13 s.
+	conflictTries      = 8
+	firstConflictPause = 50 * time.Millisecond
+)
+
 type s3 struct {
 	client         *minio.Client
 	bucket, prefix string
+	probed         atomic.Bool // it has refused to replace an object
 }
 
 func openS3(bucket, prefix string, o S3Options) (Store, error) {
@@ -56,7 +74,7 @@ func openS3(bucket, prefix string, o S3Options) (Store, error) {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
-	return guarded{medium: fixed{s3{client, bucket, path.Clean("/" + prefix)[1:]}}}, nil
+	return guarded{medium: fixed{&s3{client: client, bucket: bucket, prefix: path.Clean("/" + prefix)[1:]}}}, nil
 }
 
 // oneHost refuses requests to any host but the one that the operator gave. The library picks its own for some well-known services.
@@ -72,10 +90,10 @@ func (t oneHost) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.next.RoundTrip(r)
 }
 
-func (s s3) key(name string) string { return path.Join(s.prefix, name) }
+func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
 // explain names the object in an error, and gives that the meaning which a directory's would have.
-func (s s3) explain(name string, err error) error {
+func (s *s3) explain(name string, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -92,14 +110,41 @@ func (s s3) explain(name string, err error) error {
 	return fmt.Errorf("s3://%s/%s: %w", s.bucket, s.key(name), err)
 }
 
-func (s s3) Put(ctx context.Context, name string, content []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: meter{ctx}}
-	options.SetMatchETagExcept("*")
-	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(content), int64(len(content)), options)
-	return s.explain(name, err)
+func (s *s3) Put(ctx context.Context, name string, content []byte) error {
+	if err := s.probe(ctx); err != nil {
+		return err
+	}
+	return s.putIfAbsent(ctx, name, content)
 }
 
-func (s s3) Get(ctx context.Context, name string) ([]byte, error) {
+// probe fails until the service has been seen to refuse a name that is taken. Some accept the condition, and ignore it.
+func (s *s3) probe(ctx context.Context) error {
+	for puts := 0; !s.probed.Load(); puts++ {
+		if puts == 2 {
+			return ErrUnconditional
+		}
+		if err := s.putIfAbsent(ctx, probeName, []byte("Kestrel writes this to see that no object can be replaced.\n")); errors.Is(err, fs.ErrExist) {
+			s.probed.Store(true)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putIfAbsent repeats a write that has collided with another, since that says nothing of whether the name is taken.
+func (s *s3) putIfAbsent(ctx context.Context, name string, content []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: meter{ctx}}
+	options.SetMatchETagExcept("*")
+	for try, pause := 1, firstConflictPause; ; try, pause = try+1, 2*pause {
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(content), int64(len(content)), options)
+		if minio.ToErrorResponse(err).Code != "ConditionalRequestConflict" || try == conflictTries || !sleep.For(ctx, pause+rand.N(pause)) {
+			return s.explain(name, err)
+		}
+	}
+}
+
+func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, s.explain(name, err)
@@ -109,7 +154,7 @@ func (s s3) Get(ctx context.Context, name string) ([]byte, error) {
 	return content, s.explain(name, err)
 }
 
-func (s s3) List(ctx context.Context, folder string) (names []string, _ error) {
+func (s *s3) List(ctx context.Context, folder string) (names []string, _ error) {
 	prefix := s.key(folder) + "/"
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if object.Err != nil {
@@ -123,6 +168,6 @@ func (s s3) List(ctx context.Context, folder string) (names []string, _ error) {
 	return names, context.Cause(ctx) // at whose end the list stops without an error
 }
 
-func (s s3) Delete(ctx context.Context, name string) error {
+func (s *s3) Delete(ctx context.Context, name string) error {
 	return s.explain(name, s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{}))
 }
