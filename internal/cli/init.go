@@ -92,7 +92,7 @@ At each site: validators %d, checkers %d, coordinators %d, shards %d. Leaders ar
 Next:
   1. %s.
      Keep no copy: a replica that founds its group twice can lose payments.
-     Four sites can start the cluster within a day. After that it takes all five.
+     The cluster starts once all five sites run, which must be within 30 days.
   2. Back up offline/, and take it off this machine. Without its coin.key no coin can ever be spent.
   3. Hand out credentials/.
   4. %s

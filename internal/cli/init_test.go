@@ -125,3 +125,13 @@ func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 		}
 	}
 }
+
+// node.TestFourFreshBundlesOfInitFoundNothing shows the rule.
+func TestInitSaysThatAClusterNeedsAllFiveSites(t *testing.T) {
+	root, said := Root(), new(strings.Builder)
+	root.SetArgs(append(strings.Fields("init --trial-issuer-keys 3 --anchors memory --site a=a1 --site b=b1 --site c=c1 --site d=d1 --site e=e1 --dir"), t.TempDir()))
+	root.SetOut(said)
+	if err := root.Execute(); err != nil || !strings.Contains(said.String(), "starts once all five sites run") {
+		t.Errorf("it gives %v, and says %s", err, said)
+	}
+}
