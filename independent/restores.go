@@ -47,6 +47,7 @@ type restorePlan struct {
 	Logs             []struct{ Complete bool }
 	Redone           int
 	Supply, Redeemed json.Number
+	Issuer           string
 	Claims           []struct{ ID string }
 }
 
@@ -164,9 +165,10 @@ func (s restorer) build(order string) error {
 	complete := !slices.ContainsFunc(plan.Logs, func(log struct{ Complete bool }) bool { return !log.Complete })
 	l.record.claimed(complete == (s.disaster == threeRetired), "with %s the plan redid %d payments, and called every log complete: %v", s.name, plan.Redone, complete)
 
-	supply := []string{"--supply", plan.Supply.String(), "--redeemed", plan.Redeemed.String()} // rule 6 compares that with the issuer's orders
-	refused("with a wrong supply", sources, destroyed, []string{"--supply", "1", "--redeemed", plan.Redeemed.String()})
-	refused("with a wrong sum of redeems", sources, destroyed, []string{"--supply", plan.Supply.String(), "--redeemed", "1" + plan.Redeemed.String()})
+	issuer := []string{"--issuer", plan.Issuer}
+	supply := append([]string{"--supply", plan.Supply.String(), "--redeemed", plan.Redeemed.String()}, issuer...) // rule 6 compares that with the issuer's orders
+	refused("with a wrong supply", sources, destroyed, issuer, []string{"--supply", "1", "--redeemed", plan.Redeemed.String()})
+	refused("with a wrong sum of redeems", sources, destroyed, issuer, []string{"--supply", plan.Supply.String(), "--redeemed", "1" + plan.Redeemed.String()})
 	if s.disaster != threeRetired {
 		refused("that left three replicas of each group able to run", sources, supply)
 	}

@@ -38,7 +38,6 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A fetched `--from-build` of a build that is dated ahead seems irreplaceable until that date (1720).
 - `backup verify` may fail on a store whose last build 1bac1a95 has pruned (1724).
 - No base with volumes has been resumed by a tester on real processes (1721).
-- A cure for 901 and the lost succession passed their tests, but refused the released `restore build --supply`. It was not kept.
 - Nobody has killed `anchors` half way, or upgraded under a real systemd.
 - `restore build` puts in use a coin key that was added and never activated, and does not say so. While its coordinators wait for a build's date, the status asks for three sites, and does not give the date.
 - Each seen once: after the map's replicas restart, the status says "no base yet" of a silent backup that has one. A map's replica that slept through `refound-map` and a rotation exits with 1 for ever.

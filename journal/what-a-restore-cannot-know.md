@@ -19,10 +19,8 @@ Signatures could only prove some true claims, which are redone anyway. `TestAFal
 
 ## A succession that nobody claims
 
-The build could demand the present issuer's address, as it does the supply. That stops every restore by the released manual, since any of them might lack a first succession.
-So it does only if a surviving map expects another issuer. `TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup` shows what is left. [A claimed one](bugs/1045-build-drops-a-claimed-succession.md) now stops the build.
-
-Demanding `--issuer` and `--redeemed` whenever a payment may be lost was built and run. It mends this and [a lost first redeem](bugs/901-lost-mint-hides-a-lost-redeem.md), and refuses the released manual's command, so it was not kept.
+Nothing in the build's input shows it. So every build demands the present issuer's address, as it does the supply ([1045](bugs/1045-build-drops-a-claimed-succession.md)).
+That was first built and dropped, since it refuses the command in the manual of 1bac1a95. A wrong ledger is worse than a refused command.
 
 ## The time, if a coordinator's log may lack its end
 

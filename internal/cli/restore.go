@@ -170,25 +170,24 @@ func planRestoreCommand() *cobra.Command {
 
 func buildRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "build --from STORE --supply N --redeemed N",
+		Use:   "build --from STORE --supply N --redeemed N --issuer ADDRESS",
 		Short: "Work out the restored ledger, and write the new cluster's first checkpoints to the store",
 		Long: `It is refused until three replicas of every group are retired or destroyed. Kestrel cannot check that a node is
 destroyed. If that is false, the old cluster can come back, and every coin be spent twice.
 
 Until the first fetch, you may build again, as for a claim that comes late. After it, this ledger is never built again.
 Sites that --hosts or --site do not name keep their hosts and ports.`,
-		Example: "  kestrel restore build --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims --supply 1000000 --redeemed 5000 --hosts new-hosts",
+		Example: "  kestrel restore build --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims --supply 1000000 --redeemed 5000 --issuer ADDRESS --hosts new-hosts",
 	}
 	out, options, where := addPrinter(cmd), addRestoreOptions(cmd), addPlacement(cmd)
 	var terms restore.Terms
 	cmd.Flags().Var((*totalFlag)(&terms.Supply), "supply", "all that was minted less all that was redeemed, by the issuer's own books")
-	cmd.Flags().Var((*totalFlag)(&terms.Redeemed), "redeemed", "all that was ever redeemed, by those books; needed unless every log is complete, or nothing was ever redeemed")
-	// These two answer a doubt for which a build has been refused. They are off because most restores leave none. See journal/what-a-restore-cannot-know.md.
-	cmd.Flags().Func("issuer", "the `address` that has the authority coin, by those books; needed if the map expects another issuer than the ledger has",
+	cmd.Flags().Var((*totalFlag)(&terms.Redeemed), "redeemed", "all that was ever redeemed, by those books")
+	cmd.Flags().Func("issuer", "the `address` that has the authority coin, by those books",
 		func(text string) error { return terms.Issuer.UnmarshalText([]byte(strings.TrimSpace(text))) })
+	// This answers a doubt for which a build has been refused. It is off because most restores leave none. See journal/what-a-restore-cannot-know.md.
 	cmd.Flags().Func("now", "the `time` by another clock, like 2027-01-08T11:00:00Z; needed if the dates of the records and the claims contradict this machine's",
 		func(text string) error { return terms.Now.UnmarshalText([]byte(strings.TrimSpace(text))) })
-	cmd.MarkFlagRequired("supply")
 	return atDesk(cmd, func(d *restore.Desk) error {
 		o, err := options()
 		hosts, hostsErr := where.read()

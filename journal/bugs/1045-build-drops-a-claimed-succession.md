@@ -1,6 +1,6 @@
 # 1045. A build leaves out a succession that was claimed
 
-Partly mended. 2027-01-09. K12 in the list of 1bac1a95, from a review.
+Mended. 2027-01-10. K12 in the list of 1bac1a95, from a review.
 
 ## How it showed
 
@@ -13,18 +13,18 @@ Only the two totals of the issuer's books were compared, and a succession change
 ## Fix
 
 The build is refused while such a claim is unchosen, or lacks the orders before it.
+A succession that nobody claims leaves no trace, so every build also demands `--issuer`, and compares it with the owner of the authority coin. 1952eb96 asked only if a surviving map expected another issuer.
+An order changes nothing else that the books could show: see [901](901-lost-mint-hides-a-lost-redeem.md), which has the other options.
 
 ## Tests
 
-`TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed`.
+`TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed` and `TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup`.
 
 ## Cost
 
 A false claim holds the build up until its file is replaced. It needs both issuers' signatures.
 
-## What is left
-
-A succession that nobody claims: see [what a restore cannot know](../what-a-restore-cannot-know.md).
+Two lost successions that end at the same holders pass, and give nobody else a right.
 
 ## Attack
 

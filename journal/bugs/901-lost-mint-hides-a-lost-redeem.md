@@ -1,6 +1,6 @@
 # 901. A lost mint hides a lost redeem from a restore
 
-Mended in part. 2027-01-09. K6 in the list of 1bac1a95.
+Mended. 2027-01-10. K6 in the list of 1bac1a95.
 
 ## How it showed
 
@@ -12,13 +12,17 @@ The build compared one net figure with the issuer's books.
 
 ## Fix
 
-It also compares `--redeemed`. Both totals only grow, so no two lost orders cancel out. The build is refused without that flag if a log may lack its end, and either the ledger has a redeem or a claimed order is left out.
-The test is `TestALostMintHidesNoLostRedeem`.
+It also compares `--redeemed`. Both totals only grow, so no two lost orders cancel out. Every build now demands that flag, before it reads anything.
+The tests are `TestALostMintHidesNoLostRedeem` and `TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint`.
+
+| other option | why not |
+|---|---|
+| Demand it only if the ledger has a redeem, or a claimed order is left out, as 1952eb96 did. | A network's very first redeem, lost unclaimed beside an equal mint, gives just the input of a restore that lost no order. |
+| Demand it only if a log may lack its end. | A script would pass a rehearsal and fail in the disaster, after the whole replay. And a false `--vouch` makes a log look complete. |
 
 ## Cost
 
-A script that restores with `--supply` alone is now refused in just those cases, with a message that names the flag. Demanding it always would also have stopped restores that can hide nothing.
-So leaving the flag out states that nothing was ever redeemed. If that is false, and a network's very first redeem is lost unclaimed beside an equal mint, the build cannot know: it has just the input of a restore that lost no order, for which the released command must work. `TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint` shows it.
+The released manual's `restore build --supply N` is refused, with a message that names the flags. An operator who copies the figures from the plan checks nothing.
 
 ## Attack
 

@@ -89,7 +89,7 @@ func (op *operator) restore(ctx context.Context) error {
 		made, destroyed := op.load.answers.totals(inDoubt)
 		supply, redeemed = fmt.Sprint(c.Config.Genesis.Minted+made-destroyed), fmt.Sprint(destroyed)
 	}
-	if err := op.run(ctx, &p, slices.Concat([]string{"restore", "build", "--supply", supply, "--redeemed", redeemed}, sources)...); err != nil {
+	if err := op.run(ctx, &p, slices.Concat([]string{"restore", "build", "--supply", supply, "--redeemed", redeemed, "--issuer", c.Config.Genesis.Issuer().String()}, sources)...); err != nil {
 		return err
 	}
 	for _, claim := range p.Claims {

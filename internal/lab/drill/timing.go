@@ -72,7 +72,7 @@ func TimeRestore(ctx context.Context, dir string, size Size, progress io.Writer)
 	}
 	debug.FreeOSMemory()
 	began := time.Now()
-	built, err := b.Build(ctx, from, restore.Terms{Supply: money.JSONAmountOf(b.Cluster.Genesis.Minted)})
+	built, err := b.Build(ctx, from, restore.Terms{Supply: money.JSONAmountOf(b.Cluster.Genesis.Minted), Redeemed: "0", Issuer: b.Cluster.Genesis.Issuer()})
 	if t.BuildS = time.Since(began).Round(time.Millisecond).Seconds(); err != nil {
 		return t, err
 	} else if built.Redone != t.Payments+size.Claims || built.Coins != int64(size.allCoins())+1 {

@@ -18,7 +18,7 @@ func TestUnpackGivesAFetchedArchiveToItsCoordinator(t *testing.T) {
 	}
 	const user = 1234
 	d := newDesk(t).base()
-	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	to := d.delivery("bundle")
 	to.Archive = filepath.Join(d.dir, "archive")
 	_, nodes, err := d.afresh().Fetch(t.Context(), to)
@@ -35,12 +35,12 @@ func TestUnpackGivesAFetchedArchiveToItsCoordinator(t *testing.T) {
 
 func TestAHostThatIsFetchedAfterARotationIsToldWhatWorks(t *testing.T) {
 	d, ctx, again := newDesk(t).base(), t.Context(), allDestroyed
-	again.FromBuild = must(d.afresh().Build(ctx, allDestroyed, wholeSupply)).Build
+	again.FromBuild = must(d.afresh().Build(ctx, allDestroyed, d.books(0))).Build
 	d.fetch("first")
 	d.replaceAuthority()
 	_, _, err := d.afresh().Fetch(ctx, d.delivery("late"))
 	wantError[any](t, "--from-build "+again.FromBuild)(nil, err)
-	must(d.afresh().Build(ctx, again, wholeSupply))
+	must(d.afresh().Build(ctx, again, d.books(0)))
 	d.fetch("second")
 }
 
@@ -51,7 +51,7 @@ func TestABuildNamesACoordinatorThatItTakesIntoService(t *testing.T) {
 	check(must(cluster.ReadOffline(d.Offline, d.Cluster)).SignFirst(d.Cluster, m))
 	d.Next.Setup.Map, d.Next.Setup.MapVersion = must(d.Store.PutObject(t.Context(), d.Next.Number, cluster.EncodeCopy(m))), m.Version
 	d.ship()
-	built := must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	built := must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	_, added := built.Nodes[protocol.Node{Role: protocol.Coordinator, Group: 1}]
 	if added != strings.Contains(strings.Join(built.Notes, " "), "coordinator-1 was being added") {
 		t.Errorf("coordinator-1 is in service: %t; the notes are %q", added, built.Notes)

@@ -83,9 +83,9 @@ func (d *Desk) readBuild(ctx context.Context, wanted func(listing) bool) (*build
 type Terms struct {
 	// Supply is all that was minted less all that was redeemed, by the issuer's books. A lost redeem brings its coins back, which no audit would show.
 	Supply money.JSONAmount
-	// Redeemed is all that was redeemed, by those books. Without it a lost mint can hide a lost redeem. It may be empty only if none can be hidden so.
+	// Redeemed is all that was redeemed, by those books. Without it a lost mint could hide a lost redeem.
 	Redeemed money.JSONAmount
-	// Issuer is who has the authority coin, by those books. It may be zero unless the map shows that a succession may be lost.
+	// Issuer is who has the authority coin, by those books. A lost succession changes neither total.
 	Issuer money.Owner
 	// Now is the time by the operator's word. It may be zero unless other machines contradict this one's clock.
 	Now time.Time
@@ -103,6 +103,9 @@ type Built struct {
 
 // Build works out the ledger, and writes each group's first checkpoint to the store. It takes the place of any earlier build that nobody has fetched.
 func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error) {
+	if err := terms.checkWhole(); err != nil {
+		return Built{}, err
+	}
 	keys, err := cluster.ReadOffline(d.Offline, d.Cluster)
 	if err != nil {
 		return Built{}, fmt.Errorf("%w. Run this where offline/ is, or name that with --offline", err)
@@ -134,7 +137,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.work(ctx, ledger); err != nil {
 		return Built{}, err
 	}
-	if err := errors.Join(p.checkClock(), p.compareClocks(terms.Now), p.checkSuccessions(), p.compareIssuer(terms.Issuer), p.compareBooks(terms)); err != nil {
+	if err := errors.Join(p.checkClock(), p.compareClocks(terms.Now), p.checkSuccessions(), p.compareBooks(terms)); err != nil {
 		return Built{}, err
 	}
 	if err := p.addHomes(first, ledger.Homes()); err != nil {

@@ -33,7 +33,6 @@ import (
 
 var (
 	allDestroyed = restore.Options{Destroyed: restore.Nodes{Sites: 0b11111}}
-	wholeSupply  = restore.Terms{Supply: money.JSONAmountOf(firstCoins * coinValue)}
 	shardA       = protocol.Node{Role: protocol.Shard}
 )
 
@@ -85,6 +84,11 @@ func (d *desk) ship() []backup.Run {
 	return d.Next.Runs
 }
 
+// books returns the first issuer's, which have no mint since genesis.
+func (d *desk) books(redeemed uint64) restore.Terms {
+	return restore.Terms{Supply: money.JSONAmountOf(firstCoins*coinValue - redeemed), Redeemed: money.JSONAmountOf(redeemed), Issuer: d.Cluster.Genesis.Issuer()}
+}
+
 // afresh returns the desk as a new run of the program would find it.
 func (d *desk) afresh() *restore.Desk {
 	fresh := d.Desk
@@ -125,7 +129,7 @@ func copyDir(from, to string) string {
 
 func TestTrapB3OnlyOneBuildOfALedgerIsEverFetched(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
-	first, second := must(d.afresh().Build(ctx, allDestroyed, wholeSupply)), must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	first, second := must(d.afresh().Build(ctx, allDestroyed, d.books(0))), must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	bundle := d.fetch("bundle")[0].Bundle
 	if got := must(bundle.RestoreOf(shardA)); got.Build != second.Build || first.Build == second.Build || first.Nodes[shardA].Generation >= got.Version {
 		t.Errorf("after builds %s and %s, the bundle is of %+v", first.Build, second.Build, got)
@@ -134,18 +138,18 @@ func TestTrapB3OnlyOneBuildOfALedgerIsEverFetched(t *testing.T) {
 	defer data.Close()
 	must(directory.ReadFirst(data, shardA, bundle.Genesis.Ledger(second.Build)))
 	wantError[directory.First](t, "another build")(directory.ReadFirst(data, shardA, bundle.Genesis.Ledger(first.Build)))
-	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 
 	// The restored cluster is lost before it has a backup. What it settled comes back by claims.
 	again := restore.Options{FromBuild: second.Build, Claims: filepath.Join(d.dir, "claims")}
 	d.time = second.LogTime
 	d.writeClaims(again.Claims, protocol.Provider, d.transfer(1, d.coinAt(0)))
-	wantError[restore.Built](t, "could still settle")(d.afresh().Build(ctx, again, wholeSupply))
+	wantError[restore.Built](t, "could still settle")(d.afresh().Build(ctx, again, d.books(0)))
 	again.Destroyed = allDestroyed.Destroyed
-	if third := must(d.afresh().Build(ctx, again, wholeSupply)); third.Redone != 1 || len(d.fetch("third")[0].Bundle.Map().Topology.Restores) != 2 {
+	if third := must(d.afresh().Build(ctx, again, d.books(0))); third.Redone != 1 || len(d.fetch("third")[0].Bundle.Map().Topology.Restores) != 2 {
 		t.Errorf("the build from a build is %+v", third.Plan)
 	}
-	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, again, wholeSupply))
+	wantError[restore.Built](t, "restored already")(d.afresh().Build(ctx, again, d.books(0)))
 }
 
 func (d *desk) writeClaims(path string, role protocol.Role, p *pay) {
@@ -159,21 +163,21 @@ func TestTrapB26NeitherASecondStoreNorASecondOfflineAllowsASecondBuild(t *testin
 	otherOffline, otherStore := d.afresh(), d.afresh()
 	otherOffline.Offline = copyDir(d.Offline, filepath.Join(d.dir, "offline"))
 	otherStore.Store.Store = must(store.Open(copyDir(filepath.Join(d.dir, "backup"), filepath.Join(d.dir, "second")), store.S3Options{}, false))
-	must(otherOffline.Build(ctx, allDestroyed, wholeSupply))
-	must(otherStore.Build(ctx, allDestroyed, wholeSupply))
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(otherOffline.Build(ctx, allDestroyed, d.books(0)))
+	must(otherStore.Build(ctx, allDestroyed, d.books(0)))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	d.fetch("bundle")
 	for _, other := range []*restore.Desk{otherOffline, otherStore} {
 		if _, _, err := other.Fetch(ctx, d.delivery("other")); err == nil || len(must(filepath.Glob(filepath.Join(d.dir, "other/nodes/*")))) > 0 {
 			t.Errorf("a dropped build is fetched: %v", err)
 		}
-		wantError[restore.Built](t, "restored already")(other.Build(ctx, allDestroyed, wholeSupply))
+		wantError[restore.Built](t, "restored already")(other.Build(ctx, allDestroyed, d.books(0)))
 	}
 }
 
 func TestTrapB24ASecondFetchGivesEmptyReplicas(t *testing.T) {
 	d := newDesk(t).base()
-	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	for i, out := range []string{"first", "first", "second"} {
 		for _, n := range d.fetch(out) {
 			_, missing := os.Stat(filepath.Join(n.Bundle.DataDir(n.Node), cluster.FoundingMarker))
@@ -186,7 +190,7 @@ func TestTrapB24ASecondFetchGivesEmptyReplicas(t *testing.T) {
 
 func TestUnpackInstallsAllOfABundle(t *testing.T) {
 	d := newDesk(t).base()
-	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	to := d.delivery("bundle")
 	to.Archive = filepath.Join(d.dir, "archive")
 	_, _, err := d.afresh().Fetch(t.Context(), to)
@@ -225,7 +229,7 @@ func TestBuildAndFetchCanBeKilledAtEveryWrite(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
 	var nodes []*restore.Fetched
 	for _, step := range []func(*restore.Desk) error{
-		func(at *restore.Desk) (err error) { _, err = at.Build(ctx, allDestroyed, wholeSupply); return err },
+		func(at *restore.Desk) (err error) { _, err = at.Build(ctx, allDestroyed, d.books(0)); return err },
 		func(at *restore.Desk) (err error) { _, nodes, err = at.Fetch(ctx, d.delivery("bundle")); return err },
 	} {
 		for writes, err := int64(0), errKilled; err != nil; writes++ {
@@ -255,12 +259,14 @@ func TestPlanChangesNothingAndBuildChecksWhatItIsGiven(t *testing.T) {
 	if plan := must(readOnly.Plan(ctx, restore.Options{})); plan.Supply != "6393" || len(plan.Unfenced) != 4 || len(must(os.ReadDir(d.Offline))) != before {
 		t.Errorf("the plan is %+v", plan)
 	}
-	wantError[restore.Built](t, "supply is 6393, and not 6400")(d.Build(ctx, allDestroyed, wholeSupply))
+	wantError[restore.Built](t, "supply is 6393, and not 6400")(d.Build(ctx, allDestroyed, d.books(0)))
 	o := restore.Options{Claims: filepath.Join(d.dir, "claims")}
 	d.writeClaims(o.Claims, protocol.Auditor, d.transfer(1, d.coinAt(0)))
 	wantError[restore.Plan](t, "is not a provider's")(d.Plan(ctx, o))
 
-	built := must(d.Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "7", Hosts: []cluster.Host{{Site: 0, Name: "127.0.0.9"}}}))
+	terms := d.books(7)
+	terms.Hosts = []cluster.Host{{Site: 0, Name: "127.0.0.9"}}
+	built := must(d.Build(ctx, allDestroyed, terms))
 	if other := shardA.At(1); built.Nodes[shardA].Host != "127.0.0.9" || built.Nodes[other].PeerPort != d.Cluster.Nodes[other].PeerPort {
 		t.Errorf("the nodes are at %v", built.Nodes)
 	}
@@ -275,7 +281,7 @@ func TestTrapB13APoisonedBaseIsNotBuiltOn(t *testing.T) {
 		}
 		return s
 	})
-	wantError[restore.Built](t, "faulty or stolen")(d.Build(t.Context(), allDestroyed, wholeSupply))
+	wantError[restore.Built](t, "faulty or stolen")(d.Build(t.Context(), allDestroyed, d.books(0)))
 }
 
 // Trap B14 is the first run, without which the base is not whole. Trap B10 is the sealed file, which no replay reads.
@@ -327,7 +333,7 @@ func TestTrapB18ARetiredNodeNeverRunsAgain(t *testing.T) {
 	for _, self := range slices.DeleteFunc(c.AllNodes(), func(n protocol.Node) bool { return n.Site != 0 || n == shardA }) {
 		must(restore.Retire(c, self, "", o.Records, true))
 	}
-	wantError[restore.Built](t, "are left: shard-0, at sites a, b, c")(d.Build(ctx, o, wholeSupply))
+	wantError[restore.Built](t, "are left: shard-0, at sites a, b, c")(d.Build(ctx, o, d.books(0)))
 
 	done := must(restore.Retire(c, shardA, "", o.Records, false))
 	record := must(os.ReadFile(done.Record))
@@ -348,7 +354,7 @@ func TestTrapB18ARetiredNodeNeverRunsAgain(t *testing.T) {
 	if _, err := roles.Replay(data, roles.Config{Self: shardA, Layout: layout, Genesis: c.Genesis.Digest(), Log: slog.New(slog.DiscardHandler)}); !errors.Is(err, directory.ErrRetired) {
 		t.Errorf("after the operator's word, opening the directory gives %v", err)
 	}
-	must(d.Build(ctx, o, wholeSupply))
+	must(d.Build(ctx, o, d.books(0)))
 
 	check(os.WriteFile(done.Record, []byte(strings.Replace(string(record), `"barred":false`, `"barred":true`, 1)), 0o600))
 	wantError[restore.Plan](t, "no node of this cluster has signed it")(d.Plan(ctx, o))
@@ -358,7 +364,7 @@ func TestTrapB18ARetiredNodeNeverRunsAgain(t *testing.T) {
 func TestTrapB25AnOldDiskDoesNotOpenInTheNewCluster(t *testing.T) {
 	d := newDesk(t).base()
 	d.found(shardA)
-	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	d.fetch("bundle")
 	bundle := must(cluster.Load(filepath.Join(d.dir, "bundle", cluster.FileName)))
 	wantError[node.Checked](t, "the data directory belongs to")(node.Check(node.Options{Cluster: bundle, Self: shardA, DataDir: d.Cluster.DataDir(shardA), Log: slog.New(slog.DiscardHandler)}))

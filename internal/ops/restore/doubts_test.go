@@ -34,15 +34,15 @@ func TestABuildNoticesALostSuccession(t *testing.T) {
 	d, ctx, heir := newDesk(t).base(), t.Context(), money.KeyFromSeed(money.Seed{2}).Owner()
 	d.Cluster.Map().Topology.Issuer = heir // without which no coordinator admits it
 	d.shipMap()
-	succession, byHeir, byFormer := d.succession(), wholeSupply, wholeSupply
-	byHeir.Issuer, byFormer.Issuer = heir, d.Cluster.Genesis.Issuer()
-	wantError[restore.Built](t, "a succession may be lost")(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	succession, unsaid, byHeir, byFormer := d.succession(), d.books(0), d.books(0), d.books(0)
+	unsaid.Issuer, byHeir.Issuer = money.Owner{}, heir
+	wantError[restore.Built](t, "--redeemed and --issuer")(d.afresh().Build(ctx, allDestroyed, unsaid))
 	wantError[restore.Built](t, "a succession is lost")(d.afresh().Build(ctx, allDestroyed, byHeir))
 	must(d.afresh().Build(ctx, allDestroyed, byFormer))
 
 	succession.settled()
 	d.ship()
-	if built := must(d.afresh().Build(ctx, allDestroyed, wholeSupply)); built.Issuer != heir {
+	if built := must(d.afresh().Build(ctx, allDestroyed, byHeir)); built.Issuer != heir {
 		t.Errorf("the issuer is %s", built.Issuer)
 	}
 }
@@ -51,7 +51,7 @@ func TestOtherMachinesOutvoteTheClockOfABuild(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
 	for _, trueTime := range []time.Time{time.Now().Add(time.Hour), time.Now().AddDate(-1, 0, 0)} {
 		d.claimAt("second", time.Now())
-		o, terms := d.claimAt("first", trueTime), wholeSupply
+		o, terms := d.claimAt("first", trueTime), d.books(0)
 		must(d.afresh().Build(ctx, o, terms))
 		d.claimAt("second", trueTime)
 		wantError[restore.Built](t, "the files were written by first at")(d.afresh().Build(ctx, o, terms))

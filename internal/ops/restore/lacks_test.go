@@ -25,9 +25,11 @@ func TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed(t *testing.T) {
 	succession := d.succession()
 	o.Claims = filepath.Join(d.dir, "claims")
 	d.writeClaims(o.Claims, protocol.Provider, succession)
-	wantError[restore.Built](t, "the former issuer could mint again")(d.afresh().Build(t.Context(), o, wholeSupply))
+	wantError[restore.Built](t, "the former issuer could mint again")(d.afresh().Build(t.Context(), o, d.books(0)))
 	o.Chosen = []money.ID{succession.id}
-	if built := must(d.afresh().Build(t.Context(), o, wholeSupply)); len(built.Orders) != 1 {
+	books := d.books(0)
+	books.Issuer = succession.output.Owner
+	if built := must(d.afresh().Build(t.Context(), o, books)); len(built.Orders) != 1 {
 		t.Errorf("the orders are %+v", built.Orders)
 	}
 }
@@ -37,11 +39,11 @@ func TestABuildWhoseClockWasAheadIsNotFetched(t *testing.T) {
 	inAYear := time.Now().AddDate(1, 0, 0)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(inAYear))
-		must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+		must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	})
 	name, _, err := d.afresh().Fetch(t.Context(), d.delivery("early"))
 	if wantError[string](t, "build again")(name, err); err != nil {
-		must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+		must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 		d.fetch("bundle")
 	}
 }

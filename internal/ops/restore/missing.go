@@ -65,17 +65,25 @@ func (p *planning) stoppedAt() (at time.Time) {
 	return at
 }
 
+// checkWhole demands all that an order can change. No log, map or claim need show that one was lost, and what is left out would be taken on trust.
+func (t Terms) checkWhole() error {
+	if t.Supply == "" || t.Redeemed == "" || t.Issuer == (money.Owner{}) {
+		return errors.New("only the issuer's own books can show a lost order, so ask the issuer, and give all of --supply, --redeemed and --issuer: " +
+			"all that was minted less all that was redeemed, all that was redeemed even if that is 0, and the address that has the authority coin")
+	}
+	return nil
+}
+
 // compareBooks fails unless the ledger has all the orders that the issuer's books have. Both totals only grow, so no two lost orders can cancel out.
 func (p *planning) compareBooks(books Terms) error {
 	const advice = "so an order is lost or the books lack one: compare them with the orders that `kestrel restore plan` lists"
-	leftOut := slices.ContainsFunc(p.Report.Claims, func(c ClaimReport) bool { return c.Order && c.Verdict != Redone })
 	switch {
+	case p.Issuer != books.Issuer:
+		return fmt.Errorf("the ledger's issuer is %s, and not %s, so a succession is lost: ask the issuer for its claims, and --choose it", p.Issuer, books.Issuer)
 	case p.Supply != books.Supply:
 		return fmt.Errorf("the ledger's supply is %s, and not %s, %s", p.Supply, books.Supply, advice)
-	case books.Redeemed != "" && p.Redeemed != books.Redeemed:
+	case p.Redeemed != books.Redeemed:
 		return fmt.Errorf("the ledger has redeemed %s, and not %s, %s", p.Redeemed, books.Redeemed, advice)
-	case books.Redeemed == "" && p.Span != protocol.Span{} && (p.Redeemed != "0" || leftOut):
-		return errors.New("a lost mint could hide a lost redeem from the supply: add --redeemed, with all that the issuer's books say was ever redeemed")
 	}
 	return nil
 }
@@ -88,18 +96,6 @@ func (p *planning) checkSuccessions() error {
 			return fmt.Errorf("%s saw succession %s confirmed, and without it the former issuer could mint again. If the new issuer's books have it, "+
 				"--choose it and the orders before it, which must be claimed too. If not, the claim is false: ask for a file without it", c.Providers[0], c.ID)
 		}
-	}
-	return nil
-}
-
-// compareIssuer fails if a succession that nobody has claimed may be lost. None is admitted before the map expects its heir.
-func (p *planning) compareIssuer(byTheBooks money.Owner) error {
-	var unknown money.Owner
-	switch expected := p.newest.Topology.Issuer; {
-	case byTheBooks != unknown && byTheBooks != p.Issuer:
-		return fmt.Errorf("the ledger's issuer is %s, and not %s, so a succession is lost: ask the issuer for its claims, and --choose it", p.Issuer, byTheBooks)
-	case byTheBooks == unknown && expected != unknown && expected != p.Issuer && p.Span != protocol.Span{}:
-		return fmt.Errorf("the ledger's issuer is %s, and the map expects %s, so a succession may be lost: ask them who has the authority coin, and add --issuer with that address", p.Issuer, expected)
 	}
 	return nil
 }

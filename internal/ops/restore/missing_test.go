@@ -11,6 +11,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/restore"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/claims"
+	"kestrel.example/kestrel/money"
 )
 
 func TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider(t *testing.T) {
@@ -58,18 +59,42 @@ func TestALostMintHidesNoLostRedeem(t *testing.T) {
 	claimed := allDestroyed
 	claimed.Claims = filepath.Join(d.dir, "claims")
 	d.writeClaims(claimed.Claims, protocol.Provider, d.redeem(5))
-	wantError[restore.Built](t, "add --redeemed")(d.afresh().Build(ctx, claimed, wholeSupply))
+	books := d.books(0)
+	books.Redeemed = ""
+	wantError[restore.Built](t, "give all of --supply, --redeemed")(d.afresh().Build(ctx, claimed, books))
 
 	d.redeem(7).settled()
 	d.ship()
-	wantError[restore.Built](t, "add --redeemed")(d.afresh().Build(ctx, allDestroyed, restore.Terms{Supply: "6393"}))
-	wantError[restore.Built](t, "redeemed 7, and not 12")(d.afresh().Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "12"}))
-	must(d.afresh().Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "7"}))
+	books.Supply = "6393"
+	wantError[restore.Built](t, "give all of --supply, --redeemed")(d.afresh().Build(ctx, allDestroyed, books))
+	books.Redeemed = "12"
+	wantError[restore.Built](t, "redeemed 7, and not 12")(d.afresh().Build(ctx, allDestroyed, books))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(7)))
+}
+
+func TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint(t *testing.T) {
+	d := newDesk(t).base()
+	redeem, books := d.redeem(5), d.books(0) // which nobody claims, nor a mint of 5
+	for _, books.Redeemed = range []money.JSONAmount{"", "5"} {
+		if _, err := d.Build(t.Context(), allDestroyed, books); err == nil {
+			t.Errorf("with --redeemed %q, the coins that %s redeemed are back", books.Redeemed, redeem.id)
+		}
+	}
+}
+
+func TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup(t *testing.T) {
+	d := newDesk(t).base()
+	succession, books := d.succession(), d.books(0) // which nobody claims, and no surviving map expects
+	for _, books.Issuer = range []money.Owner{{}, succession.output.Owner} {
+		if _, err := d.Build(t.Context(), allDestroyed, books); err == nil {
+			t.Errorf("with --issuer %s, the build lacks succession %s, so the former issuer can mint again", books.Issuer, succession.id)
+		}
+	}
 }
 
 func TestAClockThatIsBehindCostsABuildNoClaim(t *testing.T) {
 	d, o := newDesk(t).base(), allDestroyed
 	o.Claims, d.time = filepath.Join(d.dir, "claims"), time.Now().Add(time.Hour).Unix() // the true time at which the cluster stopped
 	d.writeClaims(o.Claims, protocol.Provider, d.transfer(1, d.coinAt(0)))
-	wantError[restore.Built](t, "this machine's clock")(d.Build(t.Context(), o, wholeSupply))
+	wantError[restore.Built](t, "this machine's clock")(d.Build(t.Context(), o, d.books(0)))
 }

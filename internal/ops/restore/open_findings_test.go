@@ -35,22 +35,6 @@ func TestAFalseClaimRevivesNoRejectedPayment(t *testing.T) {
 	s.restore().wantUndone(second)
 }
 
-func TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup(t *testing.T) {
-	d := newDesk(t).base()
-	succession := d.succession() // which nobody claims, and no surviving map expects
-	if built, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil && len(built.Orders) == 0 {
-		t.Errorf("the build lacks succession %s, so the former issuer can mint again", succession.id)
-	}
-}
-
-func TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint(t *testing.T) {
-	d := newDesk(t).base()
-	redeem := d.redeem(5) // which nobody claims, nor a mint of 5
-	if _, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil {
-		t.Errorf("the coins that %s redeemed are back", redeem.id)
-	}
-}
-
 func TestARetiredAuthorityAddsNothingToAStoreThatStoppedUnderIt(t *testing.T) {
 	d := newDesk(t).base()
 	d.replaceAuthority()
@@ -66,9 +50,9 @@ func TestASecondStoreWithASecondOfflineFoundsNoSecondLedger(t *testing.T) {
 	other := d.afresh()
 	other.Offline = copyDir(d.Offline, filepath.Join(d.dir, "offline"))
 	other.Store.Store = must(store.Open(copyDir(filepath.Join(d.dir, "backup"), filepath.Join(d.dir, "second")), store.S3Options{}, false))
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	d.fetch("bundle")
-	if _, err := other.Build(ctx, allDestroyed, wholeSupply); err != nil {
+	if _, err := other.Build(ctx, allDestroyed, d.books(0)); err != nil {
 		return
 	}
 	if _, _, err := other.Fetch(ctx, d.delivery("other")); err == nil {

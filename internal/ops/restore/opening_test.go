@@ -23,7 +23,7 @@ func (d *desk) later(by time.Duration, run func(context.Context)) {
 
 func TestARestoredClusterOpensWithNoLead(t *testing.T) {
 	d := newDesk(t).base()
-	first := must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	first := must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	bundle, coordinatorA := d.fetch("bundle")[0].Bundle, protocol.Node{Role: protocol.Coordinator}
 	data := storage.OpenReadOnly(bundle.DataDir(coordinatorA))
 	defer data.Close()
@@ -42,7 +42,7 @@ func TestARestoredClusterOpensWithNoLead(t *testing.T) {
 
 func TestOnlyABuildThatIsDatedAheadCanBeReplacedAfterItsFetch(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
-	instead, from, terms := allDestroyed, allDestroyed, wholeSupply
+	instead, from, terms := allDestroyed, allDestroyed, d.books(0)
 	d.later(30*24*time.Hour, func(ctx context.Context) {
 		instead.InsteadOf = must(d.afresh().Build(ctx, allDestroyed, terms)).Build
 		_, _, err := d.afresh().Fetch(ctx, d.delivery("ahead"))

@@ -83,16 +83,16 @@ func TestARetiredAuthoritySignsNoClaimOrRecordOnceTheClusterHasLeftIt(t *testing
 // The only fetch would be spent on bundles from which no node can start (bug 568).
 func TestNothingIsBuiltOrFetchedUnderARetiredAuthority(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	oldKeys := copyDir(d.Offline, filepath.Join(d.dir, "old"))
 	d.replaceAuthority()
 	stale := d.afresh()
 	stale.Offline = oldKeys
-	wantError[restore.Built](t, "use the latest copies")(stale.Build(ctx, allDestroyed, wholeSupply))
+	wantError[restore.Built](t, "use the latest copies")(stale.Build(ctx, allDestroyed, d.books(0)))
 	name, _, err := d.afresh().Fetch(ctx, d.delivery("early"))
 	wantError[string](t, "since it was built")(name, err)
 
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	for _, n := range d.fetch("bundle") {
 		must(n.Bundle.NodeCredential(n.Node))
 		must(n.Bundle.ReadMap(n.Node))
@@ -123,7 +123,7 @@ func TestThePlanNamesTheProvidersThatHaveSentNoClaims(t *testing.T) {
 // Unpacking such a mixture would give a retired node its credential back (bug 710).
 func TestNothingIsFetchedIntoABundleOfTheOldCluster(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	to, left := d.delivery(""), d.Cluster.BundleDir(d.Cluster.Endpoint(shardA).Host)
 	to.Out = ""
 	check(os.MkdirAll(filepath.Join(left, "nodes", shardA.String()), 0o700))
@@ -143,7 +143,7 @@ func TestNothingIsFetchedIntoABundleOfTheOldCluster(t *testing.T) {
 // Unpacking would call the whole bundle one of the old cluster's, and advise destroying it.
 func TestAFetchAddsNothingToABundleOfACoinKey(t *testing.T) {
 	d := newDesk(t).base()
-	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	must(d.afresh().Build(t.Context(), allDestroyed, d.books(0)))
 	to, home := d.delivery(""), filepath.Join(d.Cluster.BundleDir(d.Cluster.Nodes[shardA].Host), "nodes", "checker-0-a")
 	to.Out = ""
 	check(os.MkdirAll(home, 0o700))

@@ -21,7 +21,7 @@ func buildFromAnOlderBase(t *testing.T) (d *desk, prune func()) {
 	o.Base = d.base().Next.Base.Number
 	d.Next.Base = backup.BaseRef{Number: d.Next.Number, Sum: must(d.Store.PutObject(t.Context(), d.Next.Number, must(json.Marshal(backup.Base{Previous: d.Next.Base})))).Sum}
 	d.ship()
-	must(d.afresh().Build(t.Context(), o, wholeSupply))
+	must(d.afresh().Build(t.Context(), o, d.books(0)))
 	credential := must(must(pki.LoadAuthority(d.Cluster.AuthorityPath())).Issue(protocol.Backup, "test"))
 	return d, func() {
 		if must(backup.Prune(t.Context(), d.Store, credential, time.Now())).Removed == 0 {

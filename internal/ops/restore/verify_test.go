@@ -46,7 +46,7 @@ func TestARetiredAuthorityAddsNothingToAStoreThatHasLeftIt(t *testing.T) {
 func TestVerifyNamesEveryDamagedObjectOfABuild(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
 	before := must(d.Store.Store.List(ctx, "objects"))
-	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
 	must(d.verify())
 	for _, name := range must(d.Store.Store.List(ctx, "objects")) {
 		if slices.Contains(before, name) {
