@@ -152,7 +152,7 @@ func backupStatusCommand() *cobra.Command {
 		}
 		return errors.Join(unsound, out.print(map[string]any{
 			"current_at": currentAt, "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": gap, "map_version": newest.Setup.MapVersion,
-		}, "%s\nThat is the index's word. Only `kestrel backup verify` finds objects that are missing or damaged.", text))
+		}, "%s\nThat is the index's word. Only `kestrel backup verify` finds objects and logs that are missing or damaged.", text))
 	})
 }
 

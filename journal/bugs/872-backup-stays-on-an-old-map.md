@@ -1,6 +1,6 @@
 # 872. A backup stays on an old map, and is called sound
 
-Mended in part. 2027-01-09. It was in 1bac1a95.
+Mended. 2027-01-10. It was in 1bac1a95.
 
 ## How it showed
 
@@ -27,8 +27,13 @@ To hear a map does not show that the groups obey it. Replicas now tell the backu
 The test is `TestABackupClaimsNothingByAMapThatTheGroupsHaveLeftBehind`. Nodes of 1bac1a95 tell no version.
 
 A store that 1bac1a95 wrote in this state still verified. `verify` now goes by the coordinators' own logs too, and fails if a shard that owns ranges at their end, or a home, has no log (`TestAStoreThatLacksAShardWhichItsMapNeverHadDoesNotVerify`).
-It does not notice a shard that was also drained again in that time. The plan of a restore lists that shard's payments as lost.
 
-## The expected failure
+## A shard that came and went
 
-`TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify`.
+That missed a shard which was also drained again in that time. `verify` and a restore now both follow which shards own ranges after every entry from the base's audit on, in the log of the coordinator that numbers audits and makes moves.
+If one has no log, `verify` fails and asks for a new base. A restore goes on, since the disaster may come first, but claims no time up to which the store is whole, says why, and asks for all claims since.
+It also took complete logs of the other groups to mean that nothing was lost, though a payment could have been answered on the missing shard's vote. That one is now answered "lost in restore".
+The tests are `TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify` and `TestCompleteLogsDoNotSpeakForAShardThatHasNone`.
+
+Demanding a base by this release would have refused every sound old store too, and nodes of 1bac1a95 can mislead a new backup as well.
+`backup status` reads no log, so it cannot see this. It says that only `verify` can.

@@ -48,7 +48,7 @@ type Replayed struct {
 // If a pruning takes away what it is reading, it goes over what is left.
 func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
 	for checked := (map[Ref]bool{}); ; progress("the store has been pruned meanwhile: checking what is left") {
-		v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: checked, ranges: make([]int, c.Layout().Ranges())}
+		v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: checked, owners: Owners{}, ranges: make([]int, c.Layout().Ranges())}
 		maps.DeleteFunc(checked, func(_ Ref, sound bool) bool { return !sound })
 		v.Objects = len(checked)
 		first, err := r.firstKept(ctx)
@@ -116,9 +116,9 @@ type verifier struct {
 	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
 	audited []uint16 // the shards that the audit read, by the log that numbered it
-	owners  []uint16 // those that own ranges where some coordinator's log ends
-	ranges  []int    // how often each is in the cut
-	homes   int      // the most that any coordinator knows of
+	owners  Owners
+	ranges  []int // how often each is in the cut
+	homes   int   // the most that any coordinator knows of
 }
 
 func (v *verifier) fail(err error) { v.Replays, v.Problems = false, append(v.Problems, err) }
@@ -344,11 +344,18 @@ func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
 			err = v.readSupply(ctx, p, m)
 		}
 	}
+	c, isHome := p.Machine.(coordinator.Replay)
 	if err == nil {
-		err = p.advance(ctx, math.MaxUint64, func() error { return nil })
+		err = p.advance(ctx, math.MaxUint64, func() error {
+			if isHome {
+				v.owners.Follow(h.group, c, v.Audit)
+			}
+			return nil
+		})
 	}
-	if c, isHome := p.Machine.(coordinator.Replay); isHome { // the stored map may be one that the cluster had left behind
-		v.owners, v.homes = append(v.owners, c.Shards()...), max(v.homes, c.Homes())
+	if isHome { // the stored map may be one that the cluster had left behind
+		v.owners.Add(c)
+		v.homes = max(v.homes, c.Homes())
 	}
 	var report health.Report
 	p.Describe(&report)
@@ -381,7 +388,7 @@ func (v *verifier) readSupply(ctx context.Context, p *replay, c coordinator.Repl
 		if now, known := c.Supply(v.Audit); known {
 			supply = now
 		}
-		if numbers && v.audited == nil && c.Audits() == v.Audit {
+		if v.owners.Follow(p.history.group, c, v.Audit); numbers && v.audited == nil && c.Audits() == v.Audit {
 			v.audited = c.Shards()
 		}
 		return nil
@@ -399,9 +406,9 @@ func (v *verifier) balance(histories []*history) {
 			v.fail(fmt.Errorf("the store has no log of coordinator-%d, which is a home", home))
 		}
 	}
-	for _, number := range slices.Compact(slices.Sorted(slices.Values(v.owners))) {
-		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == Group{protocol.Shard, number} }) {
-			v.fail(fmt.Errorf("the store has no log of shard-%d, which owns coins", number))
+	for _, group := range v.owners.Sorted() {
+		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == group }) {
+			v.fail(fmt.Errorf("the store has no log of %s, which has owned coins since the base: let a backup of this release take a new base. Until then a restore needs all claims since this one", group))
 		}
 	}
 	for _, number := range v.audited {

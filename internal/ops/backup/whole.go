@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/coordinator"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -71,6 +73,27 @@ func (s *Source) addUnseen(ctx context.Context, r Reader, logs map[Group]*Stored
 	}
 	return nil
 }
+
+// Owners gathers the shards that have owned coins since a base's audit, by the coordinators' logs.
+// A backup of 1bac1a95, or beside nodes of that release, could stay on a map that the cluster had left behind, and so miss a shard's whole life.
+type Owners map[Group]bool
+
+// Follow is called after each entry of a coordinator's log. Only the group that numbers audits knows just when the base's was.
+func (o Owners) Follow(group Group, c coordinator.Replay, audit uint64) {
+	if group.Number == protocol.AuditGroup && c.Audits() >= audit {
+		o.Add(c)
+	}
+}
+
+// Add notes those that own coins where a coordinator's log now stands.
+func (o Owners) Add(c coordinator.Replay) {
+	for _, number := range c.Shards() {
+		o[Group{protocol.Shard, number}] = true
+	}
+}
+
+// Sorted lists them.
+func (o Owners) Sorted() []Group { return slices.SortedFunc(maps.Keys(o), Group.Compare) }
 
 // storedMap checks no signature of the map's, since a signed record names it by its sum.
 func (r Reader) storedMap(ctx context.Context, setup Setup) (*clustermap.Map, error) {

@@ -3,7 +3,6 @@
 package restore_test
 
 import (
-	"encoding/hex"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,23 +28,6 @@ func TestAPlanNamesAProviderThatHasLeftAWalletOut(t *testing.T) {
 	must(claims.Write(file, d.Cluster.Genesis.Network, whole, credential.ClientConfig().Certificates[0], func(yield func(claims.Claim, error) bool) { yield(claims.Claim{Payment: claimed.raw}, nil) }))
 	if plan := must(d.Plan(t.Context(), o)); plan.Redone < 2 && !slices.Contains(plan.Silent, "default") {
 		t.Errorf("payment %s is lost, and the plan does not name its provider", leftOut.id)
-	}
-}
-
-// Bug 872. The stored map never had the third shard, to which a range went, and from which it came back.
-func TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify(t *testing.T) {
-	d := newDesk(t).base()
-	must(d.verify())
-	for _, entry := range d.script.Move(0, 0, uint16(layout.Shards)) {
-		d.log(home, entry)
-	}
-	// A script makes only a log's first move. These entries set goal 3, of shards 0 and 1, and make move 2, of range 0 from shard 2 to 0.
-	for _, entry := range []string{"0b000000000000000000000103020001010000000000000000000000000000000000000000000000000000000dbd437152fdb885", "0b00000000000000000000010000000000000102020001000102010000000000000000000000000000000000000000000000007abaef86bda0ee"} {
-		d.log(home, must(hex.DecodeString(entry)))
-	}
-	d.ship()
-	if _, err := d.verify(); err == nil {
-		t.Error("it verifies")
 	}
 }
 

@@ -20,6 +20,7 @@ type home struct {
 		lead        int64 // by which log time was ahead of the hosts' clocks
 		needsStamps bool
 		between     []protocol.Tag // see [coordinator.Follower.BetweenAttempts]
+		owners      backup.Owners
 	}
 
 	// The founding belongs to [Ledger.storeOutcomes] until that is over.

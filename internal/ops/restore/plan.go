@@ -407,6 +407,10 @@ func (p *planning) work(ctx context.Context, ledger *Ledger) error {
 	}
 	err := ledger.Work(ctx)
 	p.Report = ledger.Report
+	for _, shard := range ledger.unlogged() {
+		p.CurrentAt = time.Time{}
+		p.note("The store may lack payments from any time since base %d: it has no log of %s, which has owned coins.", p.Plan.Base, shard)
+	}
 	p.judgeClaimFiles()
 	return cmp.Or(checking.Wait(), err, ctx.Err())
 }

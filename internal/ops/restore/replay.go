@@ -113,7 +113,9 @@ func (w *Ledger) replayHome(ctx context.Context, h *home, out chan<- homeNews) (
 		}
 	}
 	noteLead()
+	h.end.owners = backup.Owners{}
 	if err := w.play(h.log, f, &f.Doubts, func(stored bool) error {
+		h.end.owners.Follow(h.log.Group, replay, w.Audit)
 		news := homeNews{batches: f.TakeFinished(), time: f.LogTime(), handovers: f.Handovers()}
 		if news.time != h.end.time {
 			if h.end.time, news.settled = news.time, f.SettledBefore(); stored {

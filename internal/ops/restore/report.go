@@ -179,7 +179,7 @@ func (w *Ledger) describe(claims []*claim) {
 		}
 	}
 	incomplete := slices.ContainsFunc(w.Logs, func(l *Log) bool { return !l.Complete }) || slices.ContainsFunc(w.homes, func(h *home) bool { return !h.log.Complete })
-	if incomplete || len(r.Lost)+len(r.UnclaimedShares) > 0 {
+	if incomplete || len(r.Lost)+len(r.UnclaimedShares)+len(w.unlogged()) > 0 {
 		r.Span = protocol.Span{From: r.LogTime, Before: r.LogTime}
 		var lead int64
 		for _, h := range w.homes {
@@ -188,6 +188,13 @@ func (w *Ledger) describe(claims []*claim) {
 		}
 		r.ClaimsSince = max(r.Span.From-w.Machines.Limits.WindowSeconds-lead, 0) // since a client's journal goes by the time of confirmation
 	}
+}
+
+// unlogged lists the shards that have owned coins since the base, and of which neither the store nor any map knows.
+func (w *Ledger) unlogged() []backup.Group {
+	return slices.DeleteFunc(w.home(protocol.AuditGroup).end.owners.Sorted(), func(shard backup.Group) bool {
+		return slices.ContainsFunc(w.Logs, func(l *Log) bool { return l.Group == shard })
+	})
 }
 
 // earliestExpiryAt returns the first that a known handover gives to a group which was added.

@@ -1,11 +1,14 @@
 package restore_test
 
 import (
+	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/restore"
@@ -57,5 +60,40 @@ func TestVerifyNamesEveryDamagedObjectOfABuild(t *testing.T) {
 		check(os.WriteFile(path, append([]byte{0}, sound...), 0o600))
 		wantError[backup.Verified](t, name)(d.verify())
 		check(os.WriteFile(path, sound, 0o600))
+	}
+}
+
+// The stored map never had the third shard, to which a range went, and from which it came back.
+func TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.verify())
+	for _, entry := range d.script.Move(0, 0, uint16(layout.Shards)) {
+		d.log(home, entry)
+	}
+	// A script makes only a log's first move. These entries set goal 3, of shards 0 and 1, and make move 2, of range 0 from shard 2 to 0.
+	for _, entry := range []string{"0b000000000000000000000103020001010000000000000000000000000000000000000000000000000000000dbd437152fdb885", "0b00000000000000000000010000000000000102020001000102010000000000000000000000000000000000000000000000007abaef86bda0ee"} {
+		d.log(home, must(hex.DecodeString(entry)))
+	}
+	d.Next.CurrentAt = time.Now()
+	d.ship()
+	wantError[backup.Verified](t, "no log of shard-2")(d.verify())
+	if built := must(d.Build(t.Context(), allDestroyed, d.books(0))); !built.CurrentAt.IsZero() || !strings.Contains(strings.Join(built.Notes, ""), "no log of shard-2") {
+		t.Errorf("a restore takes it to be whole up to %s, with the notes %q", built.CurrentAt, built.Notes)
+	}
+}
+
+// The answer leaves before the Decide, and the shard whose vote would show that is in no map.
+func TestCompleteLogsDoNotSpeakForAShardThatHasNone(t *testing.T) {
+	s := newStory(t).audit()
+	s.complete = []backup.Group{home, shardGroup(0), shardGroup(1)}
+	for _, entry := range s.script.Move(0, 0, uint16(layout.Shards)) {
+		s.log(home, entry)
+	}
+	p := s.transfer(1, s.coinAt(0))
+	p.shares[2] = p.shares[0]
+	delete(p.shares, 0)
+	p.admitted().prepared(1)
+	if r := s.restore(); !r.Span.Has(p.Expiry) {
+		t.Errorf("payment %s is called expired, since the lost span is %v", p.id, r.Span)
 	}
 }
