@@ -1,6 +1,6 @@
 # 1469. A slow clock on the backup's host puts a restored cluster's time ahead
 
-Mended in part. 2027-01-09. An outside test of the operator's tools found it. It broke RT1 and S8.
+Mended. 2027-01-10. An outside test of the operator's tools found it. It broke RT1 and S8.
 
 ## How it showed
 
@@ -23,14 +23,9 @@ A fast clock no longer makes the store's time too late either. The tester read t
 
 A record has one more field while the clocks differ. If three sites' hosts were ahead, and are so still, the new time no longer allows for a cluster that ran on to within that error of the build.
 
-## What is left
+## Stores of 1bac1a95
 
-Records of 1bac1a95 have only the backup's clock.
-
-## Attack
-
-Nobody has attacked the fix yet.
-
-## The expected failure
-
-`TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead`.
+Their records have only the backup's clock. A slow one, and a cluster whose time was truly ahead, give the same bytes. Keeping the lead in the first case lets deadlines pass early, and dropping it in the second lets a lost payment settle again.
+So if such a store shows a lead of over a window, the plan and the build stop, and ask for `--backup-clock-behind`. That is the field which the record lacks, and the backup's host usually outlives the disaster.
+A shorter lead is waited out, so every other old store restores as before. Demanding a base by this release would have left none to restore from, if the disaster came first.
+The test is `TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead`.

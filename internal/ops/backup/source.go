@@ -32,6 +32,8 @@ type StoredLog struct {
 	Ended string           // why the log ends before what the store lists, if it does
 	// Complete says that the group was drained and removed, and that all its log is here.
 	Complete bool
+	// OneClock says that At is by the backup's clock, which it did not compare with the sites', as in 1bac1a95.
+	OneClock bool
 
 	sitesLead time.Duration // see [Record.SitesLead]
 	reader    Reader
@@ -44,6 +46,11 @@ func (l *StoredLog) ListedAt(now time.Time) time.Time {
 		return bySites
 	}
 	return l.At
+}
+
+// takeClocks goes by the mark of an identity, which came with the same release as the sites' lead. A lead of zero is not written.
+func (l *StoredLog) takeClocks(r Record) {
+	l.sitesLead, l.OneClock = r.SitesLead, r.SitesLead == 0 && !r.Identified
 }
 
 // NewLog returns the log of a group of which the store has only the files of its first checkpoint, if those.
@@ -113,7 +120,7 @@ func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unus
 		l := r.NewLog(group, nil)
 		_, l.From = g.inOrder()
 		l.Last, l.At, l.history.BaseGroup, logs[group] = l.From.At, s.Base.At, g, l
-		l.sitesLead = newest.SitesLead
+		l.takeClocks(newest)
 	}
 	for record, err := range r.records(ctx, s.Base.Number, newest.Number) {
 		if err != nil {
@@ -169,7 +176,8 @@ func (l *StoredLog) add(run Run, listing Record, excluded bool) {
 		l.Ended = fmt.Sprintf("the backup never had entries %d to %d", l.Last.Index+1, run.After.Index)
 	default:
 		if l.history.runs = append(l.history.runs, run); run.Last.Index > l.Last.Index {
-			l.Last, l.At, l.sitesLead = run.Last, listing.At, listing.SitesLead
+			l.Last, l.At = run.Last, listing.At
+			l.takeClocks(listing)
 		}
 	}
 }

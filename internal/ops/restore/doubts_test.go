@@ -94,3 +94,26 @@ func TestABackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
 		}
 	})
 }
+
+// A record of 1bac1a95 does not say how far the sites' clocks were ahead of the backup's.
+func TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
+	const lag = 30 * time.Minute
+	d, trueTime := newDesk(t).base(), time.Now()
+	d.pass(trueTime.Unix() - d.time)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(trueTime.Add(-lag)))
+		d.Append(home, d.entries[home][d.shipped[home]].Data)
+		check(d.Flush(t.Context()))
+		time.Sleep(2 * lag)
+		wantError[restore.Built](t, "give --backup-clock-behind")(d.Build(t.Context(), allDestroyed, d.books(0)))
+		o := allDestroyed
+		o.BackupBehind = new(3 * lag)
+		wantError[restore.Plan](t, "correct one or the other")(d.Plan(t.Context(), o))
+		for behind, want := range map[time.Duration]time.Duration{lag: 0, 0: lag} { // with 0, it was the cluster that was ahead
+			o.BackupBehind = &behind
+			if lead := time.Until(time.Unix(must(d.Plan(t.Context(), o)).LogTime-d.Machines.Limits.WindowSeconds, 0)); (lead - want).Abs() > time.Minute {
+				t.Errorf("with a clock that was %s behind, the new time is %s more than a window ahead", behind, lead)
+			}
+		}
+	})
+}

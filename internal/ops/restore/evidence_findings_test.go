@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/internal/ops/restore"
@@ -29,20 +28,4 @@ func TestAPlanNamesAProviderThatHasLeftAWalletOut(t *testing.T) {
 	if plan := must(d.Plan(t.Context(), o)); plan.Redone < 2 && !slices.Contains(plan.Silent, "default") {
 		t.Errorf("payment %s is lost, and the plan does not name its provider", leftOut.id)
 	}
-}
-
-// Bug 1469. A record of 1bac1a95 does not say how far the sites' clocks were ahead of the backup's.
-func TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
-	const lag = 30 * time.Minute
-	d, trueTime := newDesk(t).base(), time.Now()
-	d.pass(1)
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(trueTime.Add(-lag)))
-		d.Append(home, d.entries[home][d.shipped[home]].Data)
-		check(d.Flush(t.Context()))
-		time.Sleep(2 * lag)
-		if lead := time.Until(time.Unix(must(d.Plan(t.Context(), allDestroyed)).LogTime-d.Machines.Limits.WindowSeconds, 0)); lead > time.Minute {
-			t.Errorf("the new time is %s more than a window ahead", lead)
-		}
-	})
 }

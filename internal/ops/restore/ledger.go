@@ -144,6 +144,12 @@ func (w *Ledger) Work(ctx context.Context) error {
 			return fmt.Errorf("this machine's clock says %s, but the cluster was still running at %s: set it right, since it decides which claims can be true",
 				w.Now.UTC().Format(time.RFC3339), time.Unix(reached, 0).UTC().Format(time.RFC3339))
 		}
+		// A lead of up to a window only delays the opening. A longer one stays, and dropping a true one would let old payments settle.
+		if h.log.OneClock && h.end.lead > w.Machines.Limits.WindowSeconds+1 {
+			return fmt.Errorf("the cluster's time was %s ahead of the backup's clock, and a store of that release does not say which was wrong. "+
+				"Look at the clock of the backup's host, and give --backup-clock-behind with how slow it was, or with 0s if it was right and the cluster's time was ahead",
+				time.Duration(h.end.lead)*time.Second)
+		}
 		if w.Audit == 0 { // the lead is an earlier build's, on which the hosts have gained since
 			started := max(h.log.StoredAt.Unix(), w.Opened) // at the earliest
 			h.end.lead = max(h.end.lead-(started-h.log.StoredAt.Unix())-max(now-started, 0)/timing.CatchUpFactor, 0)

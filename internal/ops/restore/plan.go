@@ -46,6 +46,8 @@ type Options struct {
 	FromBuild string
 	// InsteadOf is a build that was fetched, but is dated ahead, and whose bundles are all destroyed by the operator's word.
 	InsteadOf string
+	// BackupBehind is how slow the backup's clock was, by the operator's word. It counts only where the store does not say.
+	BackupBehind *time.Duration
 
 	Records    string // a directory with those of retired nodes, if any
 	Destroyed  Nodes
@@ -302,6 +304,12 @@ func (p *planning) openLogs(ctx context.Context) error {
 	for _, group := range p.groups() {
 		stored := p.storedLog(group)
 		log := &Log{Group: group, Stored: stored.Entries(ctx), Length: stored.Last.Index - stored.From.At.Index, StoredAt: stored.ListedAt(p.input.Now)}
+		if log.OneClock = stored.OneClock; log.OneClock && p.BackupBehind != nil {
+			if log.StoredAt, log.OneClock = log.StoredAt.Add(*p.BackupBehind), false; log.StoredAt.Sub(p.input.Now) > clockSlack {
+				return fmt.Errorf("with its clock %s behind, the backup ran until %s, and this machine's clock says only %s: correct one or the other",
+					*p.BackupBehind, instant(log.StoredAt.Unix()), instant(p.input.Now.Unix()))
+			}
+		}
 		survivors, err := p.survivors(stored)
 		if err == nil {
 			log.Tail, err = TailOf(stored.Last, survivors, p.Vouched)

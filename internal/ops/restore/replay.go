@@ -29,6 +29,8 @@ type Log struct {
 	Stored   iter.Seq2[storage.Entry, error]
 	Length   uint64
 	StoredAt time.Time
+	// OneClock says that nothing shows whether the clock behind StoredAt was right.
+	OneClock bool
 	Tail
 }
 
