@@ -122,7 +122,7 @@ give_backup() { on o 'install -o kestrel-backup -m 600 -D -t /var/lib/kestrel-ba
   install -o kestrel-backup -m 600 -D -t /var/lib/kestrel-backup/credentials credentials/backup-default.pem'; }
 on o 'kestrel credential issue backup default'
 give_backup
-on o 'echo STORE=file:///var/lib/kestrel-backup/store >/etc/default/kestrel-backup; systemctl enable -q --now kestrel-backup'
+on o 'printf "%s\n" STORE=file:///var/lib/kestrel-backup/store MOUNT_POINT=/ >/etc/default/kestrel-backup; systemctl enable -q --now kestrel-backup'
 await status_says 'newest base from'
 for steps in begin:reissue reissue:finish finish:done; do
   on o "kestrel authority ${steps%:*}"

@@ -78,7 +78,7 @@ func (s archivist) start(killedFor time.Duration) (stop func(), _ error) {
 	rng := s.fork()
 	backup.Go(func() {
 		kills := l.keepRunning(running, killing, rng, "backup-"+s.name, func() {},
-			"backup", "run", "--cluster", l.file, "--credential", s.credential(), "--to", s.store(), "--base-every", "15s")
+			"backup", "run", "--cluster", l.file, "--credential", s.credential(), "--to", s.store(), "--mount-point", "/", "--base-every", "15s")
 		l.record.claimed(kills >= int(killedFor/longestLife), "the backup was killed %d times", kills)
 	})
 	return inTurn(spare, end, backup.Wait), nil

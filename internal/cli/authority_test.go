@@ -64,7 +64,7 @@ func TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn(t *testing.T) {
 	c.run("credential issue provider bank --out " + bank)
 	ctx, stopBackup := context.WithCancel(c.ctx)
 	var backingUp sync.WaitGroup
-	backingUp.Go(func() { c.Kestrel(ctx, "backup", "run", "--to", store) })
+	backingUp.Go(func() { c.Kestrel(ctx, "backup", "run", "--to", store, "--mount-point", "/") })
 	defer backingUp.Wait()
 	defer stopBackup()
 	c.await("the backup has a base", func() bool {

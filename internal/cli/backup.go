@@ -94,9 +94,10 @@ func runBackupCommand() *cobra.Command {
 		Short: "Copy every log each second, and checkpoints each hour, until told to stop",
 		Long: `It carries on where the store ends, so it may be killed and started again. Payments never wait for it.
 "kestrel status" shows how far behind it is, and any trouble. Logs go to standard error as JSON.`,
-		Example: "  kestrel backup run --cluster cluster.toml --to file:///mnt/backup/kestrel",
+		Example: "  kestrel backup run --cluster cluster.toml --to file:///mnt/backup/kestrel --mount-point /mnt/backup",
 	}
 	signIn := addBackupCredential(cmd)
+	mountPoint := cmd.Flags().String("mount-point", "", "the `directory` at which the store's file system is mounted, or / for this host's own; needed to begin a store in a directory")
 	every := cmd.Flags().Duration("base-every", backup.DefaultBaseEvery, "the time between bases")
 	mib := cmd.Flags().Uint16("mib-per-second", backup.DefaultBytesPerSecond>>20, "the rate at which checkpoints are copied and the store is read back")
 	return onBackupStore(cmd, "to", func(c *cluster.Cluster, r backup.Reader) error {
@@ -117,6 +118,9 @@ func runBackupCommand() *cobra.Command {
 		return backup.Ship(cmd.Context(), backup.Config{
 			Cluster: c, Credential: credential, Nodes: nodes, Store: r.Store, Log: slog.New(slog.NewJSONHandler(lines, nil)),
 			Place: cmd.Flag("endpoint").Value.String() + " " + cmd.Flag("to").Value.String(), BaseEvery: *every, BytesPerSecond: int(*mib) << 20,
+			CheckPlace: func() error {
+				return store.CheckMountPoint(cmd.Flag("to").Value.String(), strings.TrimSpace(*mountPoint))
+			},
 		})
 	})
 }

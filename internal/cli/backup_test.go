@@ -26,7 +26,7 @@ func (c changing) backUp(arguments string) (kill func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		if _, err := c.Kestrel(ctx, strings.Fields("backup run "+arguments)...); ctx.Err() == nil {
+		if _, err := c.Kestrel(ctx, strings.Fields("backup run --mount-point / "+arguments)...); ctx.Err() == nil {
 			c.t.Errorf("the backup has ended: %v", err)
 		}
 	})
@@ -70,6 +70,11 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 	place := "file://" + dir
 	c.refused("backup run --to "+place, "kestrel credential issue backup default")
 	c.run("credential issue backup default")
+	c.refused("backup run --to "+place, "give --mount-point") // bug 861
+	c.refused("backup run --to "+place+" --mount-point "+filepath.Dir(dir), "nothing is mounted")
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("the first start that was refused has made its directory")
+	}
 	kill := c.backUp("--to " + place)
 	first := c.awaitStore(place, 1).Bases[0].Number.String()
 	c.await("the status shows the base", func() bool { b := healthy().Backups; return len(b) == 1 && !b[0].BaseAt.IsZero() })
@@ -111,8 +116,8 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 
 	c.awaitProblem("is silent")
 	c.check(os.Rename(dir, dir+".unmounted")) // bug 683
-	c.refused("backup run --to "+place, "mount its file system")
-	c.refused("backup run --to "+dir+"/", "mount its file system")
+	c.refused("backup run --mount-point / --to "+place, "mount its file system")
+	c.refused("backup run --mount-point / --to "+dir+"/", "mount its file system")
 	if _, err := os.Stat(dir); err == nil {
 		t.Fatal("the backup that was refused has made its directory")
 	}

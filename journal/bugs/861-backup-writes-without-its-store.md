@@ -1,6 +1,6 @@
 # 861. A backup writes to the host's own disk when its store is not mounted
 
-Mended in part. 2027-01-09. It was in 1bac1a95. Its id is X8, with K21.
+Mended. 2027-01-10. It was in 1bac1a95. Its id is X8, with K21.
 
 ## How it showed
 
@@ -17,19 +17,21 @@ A store has an object `identity`. Each call opens the directory once, checks tha
 Records say that the store has one, so only a store of 1bac1a95 is carried on without, and is then given its own. The directory is made by the first write.
 
 A store is begun only on three replicas' word, and the map knows a place by one name, however it is written. A first start is refused below a mount point of `/etc/fstab` that is not mounted.
+Not every mount is listed there, so a store is begun in a directory only with `--mount-point`. That must be mounted, and hold the store, just before the identity is written. A store that exists needs no flag.
 
 | other option | why not |
 |---|---|
 | Hold the directory open for the backup's life. | It could not be unmounted, and a handle that has gone stale never recovers. |
+| Demand the flag only on the root file system. | A bare `/srv/backup` on a mounted `/srv` would pass. |
 | Begin a store only by a command of its own. | It breaks the released instructions, and can be run before the mount just as well. |
 
 The tests are `TestNothingIsWrittenOrMissedWhereTheStoreIsNot`, `TestABackupWritesNothingWhileItsStoreIsAwayAndThenCarriesOn`, `TestOnlyAStoreOfAnEarlierReleaseIsCarriedOnWithoutItsIdentity`,
-`TestNoStoreIsBegunUntilTheMapSaysThatThereWasNone` and `TestNoStoreIsBegunWhereAFileSystemShouldBeMounted`. The outside test holds.
+`TestNoStoreIsBegunUntilTheMapSaysThatThereWasNone`, `TestAStoreIsBegunOnlyBelowAMountPointThatTheOperatorHasNamed` and `TestNoStoreIsBegunWhereAFileSystemShouldBeMounted`. The outside test holds.
 
 ## Cost
 
 Each write takes one more small read. No store can be begun while three replicas of the map are away. Symbolic links may not lead out of a store, and a listing now looks at each file.
-Nothing can tell that a very first start was meant for a file system which no table lists. If that is mounted later, the backup raises its alarm.
+The released manual's first start is refused, with a message that names the flag. A bare mount point that is bound into a container is a mount there, and passes.
 
 ## The attack on the fix
 

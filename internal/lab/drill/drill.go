@@ -171,7 +171,7 @@ func (d *drill) round(ctx context.Context, name string) error {
 	backingUp, killBackup := context.WithCancel(ctx)
 	defer killBackup()
 	running.Go(func() {
-		if _, err := d.cluster.Kestrel(backingUp, "backup", "run", "--to", op.store); backingUp.Err() == nil {
+		if _, err := d.cluster.Kestrel(backingUp, "backup", "run", "--to", op.store, "--mount-point", "/"); backingUp.Err() == nil {
 			d.say("the backup has ended: %v", err)
 		}
 	})

@@ -54,7 +54,7 @@ func TestAPruningThatOvertakesVerifyIsNotDamageAndHidesNone(t *testing.T) {
 			return len(bases) > 1
 		})
 	})
-	must(0, Ship(shipping, Config{c, credential, admin.NewBackupClient(c, credential), whole, "", slog.New(slog.DiscardHandler), time.Second, DefaultBytesPerSecond}))
+	must(0, Ship(shipping, Config{c, credential, admin.NewBackupClient(c, credential), whole, "", slog.New(slog.DiscardHandler), nil, time.Second, DefaultBytesPerSecond}))
 	watching.Wait()
 	bases := must(reader.Bases(ctx, must(reader.Newest(ctx))))
 	needed := must(reader.base(ctx, bases[0])).files()[0].Pieces.String()

@@ -29,7 +29,9 @@ func (s *shipper) open(ctx context.Context) error {
 	numbers, err := s.reader.numbers(ctx, indexFolder)
 	if err == nil && len(numbers) == 0 {
 		s.next = Record{Store: cmp.Or(found, rand.Text()), Number: 1, Logs: map[Group]Log{}}
-		err = s.mayBegin(ctx)
+		if err = s.mayBegin(ctx); err == nil && found == "" && s.CheckPlace != nil { // after the wait, which may be long
+			err = s.CheckPlace()
+		}
 	} else if err == nil {
 		err = s.resume(ctx, numbers)
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	Store      store.Store
 	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
+	// CheckPlace, if set, has the last word on whether a store is begun there.
+	CheckPlace func() error
 
 	BaseEvery      time.Duration
 	BytesPerSecond int // at which checkpoints are copied, and at which the store is read back. Logs have no limit.

@@ -88,7 +88,7 @@ func TestVerifyFindsWhatAStolenNodeHasPutInABase(t *testing.T) {
 		defer stop()
 		await(ctx, func() bool { newest, _ := reader.Newest(ctx); return newest.Base.Number != 0 })
 	}()
-	must(0, Ship(shipping, Config{c, credential, admin.NewBackupClient(c, credential), whole, "", slog.New(slog.DiscardHandler), time.Hour, DefaultBytesPerSecond}))
+	must(0, Ship(shipping, Config{c, credential, admin.NewBackupClient(c, credential), whole, "", slog.New(slog.DiscardHandler), nil, time.Hour, DefaultBytesPerSecond}))
 
 	auditGroup := Group{protocol.Coordinator, protocol.AuditGroup}
 	isSealed := func(f File) bool { return strings.HasPrefix(f.Label, "sealed-") }

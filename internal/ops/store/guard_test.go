@@ -131,6 +131,31 @@ func TestNoStoreIsBegunWhereAFileSystemShouldBeMounted(t *testing.T) {
 	}
 }
 
+func TestAStoreIsBegunOnlyBelowAMountPointThatTheOperatorHasNamed(t *testing.T) {
+	mounted, bare, links := resolved(t.TempDir()), t.TempDir(), t.TempDir()
+	must(0, errors.Join(os.Symlink(mounted, links+"/in"), os.Symlink(bare, mounted+"/out")))
+	host := fstest.MapFS{"proc/self/mounts": {Data: []byte("/dev/a / ext4\n/dev/b " + mounted + " xfs\n")}}
+	for _, c := range []struct{ path, point, refusal string }{
+		{mounted + "/new/store", mounted + "/", ""},
+		{mounted, mounted, ""},
+		{links + "/in/store", links + "/in", ""},
+		{bare + "/store", "/", ""},
+		{mounted + "/store", "", "give --mount-point"},
+		{bare + "/store", bare, "nothing is mounted"},
+		{bare + "/missing/store", bare + "/missing", "nothing is mounted"},
+		{mounted + "2/store", mounted, "is not on"},
+		{mounted + "/out/store", mounted, "is not on"},
+	} {
+		if err := checkMountPoint(host, c.path, c.point); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s on %q gives %v, want %q", c.path, c.point, err, c.refusal)
+		}
+	}
+	if noTable := (fstest.MapFS{}); checkMountPoint(noTable, bare, bare) == nil || checkMountPoint(noTable, "/dev/store", "/dev") != nil {
+		t.Error("without the kernel's table, a bare directory passes or /dev does not")
+	}
+	must(0, CheckMountPoint("s3://bucket/prefix", ""))
+}
+
 func TestALinkDoesNotHideABareMountPoint(t *testing.T) {
 	point, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	must(0, os.Symlink(point, link))
