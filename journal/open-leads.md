@@ -30,7 +30,6 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A backup declares a gap if only three replicas of a drained shard answer, and one has applied more than the others. It could end such a log too soon if two never had coins, and the third took the removing map while outvoted and far behind (2180).
 - A backup counts a replaced identity while the replicas that it reaches have saved the swap but not applied it. It cannot tell that a node of 1bac1a95 has lost its vote (2182, 2320).
 - A restored coordinator whose `first-checkpoint` is copied in only after its start does not wait for the new cluster's time. Three would have to do that (2140).
-- Seven of about 400 plans of restores with logs that were cut early had one coin more than the cluster. Payments that the load left unanswered would explain that, but nobody confirmed it.
 - A second restore is refused if `retire` is also run on a host that a site had left before the first.
 - With archives missing, the status says not to restart, though a new archive needs that.
 - One drain beside a new coin key took 150 s, on busy cores.

@@ -60,3 +60,13 @@ func TestThePlanNamesARevokedProviderThatHasSentNoClaims(t *testing.T) {
 		t.Errorf("with claims under a new credential, the plan is %+v", plan)
 	}
 }
+
+// So a plan can count more coins than the cluster had, of the same value.
+func TestAPaymentThatSettledUnansweredAfterTheLogsEndIsLeftOutWhole(t *testing.T) {
+	s := newStory(t).audit()
+	merge := s.transfer(1, s.coinAt(0), s.coinAt(1)).unanswered().admitted().prepared(1)
+	r := s.restore()
+	if r.wantUndone(merge); !r.coins[merge.Inputs[0]] || !r.coins[merge.Inputs[1]] || r.Coins != firstCoins+1 || !r.Span.Has(merge.Expiry) {
+		t.Errorf("its payer lacks an input, or is not told that it is lost: %+v", r.Report)
+	}
+}
