@@ -57,7 +57,9 @@ type Options struct {
 	Seed     uint64
 	Disaster string // by default, drawn from the seed
 	NoClaims bool
-	Store    string // under which the backups go, like s3://BUCKET; by default, Dir
+	// WindowSeconds is the cluster's admission window, which each restore waits out. By default it is that of `kestrel init`.
+	WindowSeconds int64
+	Store         string // under which the backups go, like s3://BUCKET; by default, Dir
 	// Tests may act at three points. Before runs beside the load, once the backup has a base, and the disaster waits for it.
 	// Fetched runs before the new cluster starts, and After once it has been checked.
 	Before, Fetched, After func(context.Context, *local.Cluster) error
@@ -147,7 +149,10 @@ func (d *drill) start(ctx context.Context, funding fund.Plan) (*local.Cluster, e
 	defer cancel()
 	return local.Start(starting, local.Options{
 		Dir: filepath.Join(d.Dir, "cluster"), Network: wan.Reference,
-		Plan: cluster.Plan{Layout: protocol.Layout{Validators: groups - 1, Coordinators: groups, Shards: groups, PartBits: partBitsFor(funding.Coins)}, OutcomeBucketSeconds: outcomeBucketSeconds},
+		Plan: cluster.Plan{
+			Layout:                 protocol.Layout{Validators: groups - 1, Coordinators: groups, Shards: groups, PartBits: partBitsFor(funding.Coins)},
+			AdmissionWindowSeconds: d.WindowSeconds, OutcomeBucketSeconds: outcomeBucketSeconds,
+		},
 		Prepare: func(c *cluster.Cluster) error {
 			defer time.AfterFunc(patience, cancel)
 			if err := fund.Declare(c, funding); err != nil {

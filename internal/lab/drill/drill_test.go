@@ -34,9 +34,10 @@ func run(t *testing.T, o drill.Options) {
 	}
 }
 
+// It waits out two windows, so they are short. The other drills have the default.
 func TestTrapB11AClusterThatHasChangedIsRestoredTwice(t *testing.T) {
 	drawn := seed.Next()
-	run(t, drill.Options{Seed: drawn, Disaster: drill.Disasters[drawn%2], Again: 1, Before: func(ctx context.Context, c *local.Cluster) error {
+	run(t, drill.Options{Seed: drawn, Disaster: drill.Disasters[drawn%2], Again: 1, WindowSeconds: 60, Before: func(ctx context.Context, c *local.Cluster) error {
 		if err := c.Change(ctx, "drain-shard", "0"); err != nil {
 			return err
 		}
