@@ -27,6 +27,16 @@ One lead stays open: after a new founding, a live backup ends the wait for a dea
 
 A later tester found that the new credential was refused an empty store too, once the lost one had been revoked. Only the serial that was awaited is now refused, which the same test covers.
 
+## What the next level must carry
+
+Nothing is built. The map must list each backup that has begun a store: its credential's name and serial, the hash of its place, and the store's identity.
+
+- A new command in the map's log adds one. A backup waits for it to commit before it writes the identity, which replaces asking three replicas. One that carries on an older store sends it too.
+- Only the operator's revocation removes one. A rotation passes it to the next serial, and `refound-map` copies the list from the map that it starts from. A restore empties it, since it needs new stores.
+- The status awaits each entry by its store's identity, so a live backup never speaks for a dead one of the same name. How far each is behind stays out of the log.
+
+The replicas' own files of backups can go once the level is finalised, after their entries have been proposed.
+
 ## The expected failure
 
 `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`.

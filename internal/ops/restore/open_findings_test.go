@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/store"
 )
 
-// Each of these shows a loss that docs/known-issues.md lists, and so fails.
+// Each of these shows a loss that docs/known-issues.md or docs/guarantees.md lists, and so fails.
 
 func TestAClockThatIsBehindCallsNoLostPaymentExpired(t *testing.T) {
 	s := newStory(t).audit()
