@@ -27,6 +27,19 @@ A new cluster waits for its fifth site. An installation that takes over 30 days 
 Five bundles within 30 days, five of an earlier release, which have no date, and four of a restore within a day (`TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`).
 In each case the hosts have the bytes, the messages and a possible time of a first start, which we promise will work. Only a licence from `offline/` would differ, and the manual's released steps have none.
 
+## The licence, which is not built
+
+It needs no level, since a founder's token and its peers' records are outside the log. It adds a step to every installation and restore, so every test that starts a cluster from bundles must take it too.
+
+1. A first bundle's founding file says that it needs a licence. An earlier release takes that text for another cluster's, and refuses to start.
+2. The replica draws its token as it does now, from a new file's random text and identity. Its admin port shows the token's hash while it waits.
+3. `kestrel licence`, run where `offline/` is, reads the hashes. For each replica it writes `licences/LEDGER/NODE` there with a write that fails if the name is taken, as a restore's register does, and for a restore in the store too.
+   Only if that file then has this hash does it sign the ledger, the node and the hash with the authority's key, and hand that over. It may be killed and run again. For a desk with no network, requests and licences are also files.
+4. A replica is founded with a licence and three peers' consent, or with no licence beside three that vote. A second unpacking has another token, so it can only join a ledger that runs.
+
+That replaces both ages of a bundle, `written.txt`, and the wait for a fifth site. A host that is installed again before the first start has used its licence up: it joins empty, and if three have, the operator runs `init` again, or builds with `--from-build`.
+Bundles of earlier releases do not ask for one. A new program should demand it of them too, or they keep today's hole for good. A snapshot of a host that waits with its licence still founds again if the token's file keeps its identity, and so does any bundle beside a second copy of `offline/`.
+
 ## Attack
 
 A second reader's report: "Read in part, and not run. No flaw was seen."
