@@ -351,7 +351,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [851](851-no-proofs-after-add-coordinator.md) | An idle validator gives no proofs after `add-coordinator` | mended |
 | [852](852-no-proofs-on-slow-links.md) | No site gives a proof once round trips pass a second | mended |
 | [860](860-backup-misses-a-shards-life.md) | A backup that missed a shard's whole life is called sound | mended |
-| [861](861-backup-writes-without-its-store.md) | A backup writes to the host's own disk when its store is not mounted | mended in part |
+| [861](861-backup-writes-without-its-store.md) | A backup writes to the host's own disk when its store is not mounted | mended |
 | [862](862-prune-trusts-an-altered-base.md) | Pruning removes good bases beside an altered one, and a restart ends alarms | mended |
 | [863](863-backup-is-current-by-unapplied-logs.md) | A backup calls itself current while its replicas lag behind their disks | mended |
 | [864](864-stalled-listing-hangs-the-backup.md) | One stalled listing hangs the backup and its commands | mended |
@@ -362,7 +362,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [869](869-drained-shard-may-lack-its-end.md) | The plan doubts the end of a drained shard's log | mended |
 | [870](870-backup-stalls-on-long-round-trips.md) | A backup stalls over long round trips | mended, but for [1721](1721-interrupted-base-never-ends.md) |
 | [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended in part |
-| [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended in part |
+| [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended |
 | [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended in part |
 | [880](880-replacing-the-authority-takes-the-map-back.md) | Replacing the authority takes the map back to an old version | mended |
 | [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended in part |
@@ -373,7 +373,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [886](886-a-new-disk-loses-the-choice-of-anchors.md) | A new disk loses the choice of anchors | mended |
 | [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
 | [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a disk |
-| [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended in part |
+| [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
 | [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended in part |
 | [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
 | [904](904-power-cut-after-a-move.md) | A power cut just after directories were moved loses them | mended |
@@ -408,7 +408,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1042](1042-full-store-cannot-be-pruned.md) | A full store cannot be pruned | mended |
 | [1043](1043-anchors-command-records-nothing.md) | `kestrel anchors` and `kestrel archive` report success and record nothing | mended |
 | [1044](1044-no-claims-after-expiry.md) | Nobody can sign claims once the authority has expired | mended |
-| [1045](1045-build-drops-a-claimed-succession.md) | A build leaves out a succession that was claimed | partly mended |
+| [1045](1045-build-drops-a-claimed-succession.md) | A build leaves out a succession that was claimed | mended |
 | [1046](1046-build-is-dated-ahead.md) | A build whose clock was ahead sets the new cluster's time | mended, with [1720](1720-restored-time-is-ahead.md) |
 | [1047](1047-revoked-provider-is-not-named.md) | The plan does not ask for a revoked provider's claims | mended |
 | [1048](1048-kept-bundle-puts-files-back.md) | A kept first bundle puts back its cluster file and credentials | mended, but for hosts behind address translation |
@@ -503,7 +503,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1466](1466-renewed-certificate-stays-good.md) | A renewed node's old certificate stays good | open |
 | [1467](1467-retired-authority-extends-a-store.md) | A retired authority can add to a backup's store | partly mended |
 | [1468](1468-returning-site-never-learns-the-map.md) | A returning site whose admin ports are blocked never learns of a move | mended |
-| [1469](1469-backups-clock-sets-the-restored-time.md) | A slow clock on the backup's host puts a restored cluster's time ahead | mended in part |
+| [1469](1469-backups-clock-sets-the-restored-time.md) | A slow clock on the backup's host puts a restored cluster's time ahead | mended |
 | [1470](1470-status-leaves-ways-untried.md) | The status counts on four kinds of way that it never tried | mended |
 | [1471](1471-new-replica-without-a-map-is-never-founded.md) | A new shard that first starts after `authority replace` is never founded | mended |
 | [1472](1472-jobs-and-revocations-time-out-on-slow-networks.md) | Jobs stand still, and revocations time out, once round trips take over two seconds | mended in part |
@@ -597,3 +597,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
 | [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
+| [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
+| [3501](3501-a-plan-has-one-coin-too-many.md) | A restore's plan has one coin more than the cluster had | not a bug |

@@ -37,7 +37,7 @@ func (s *script) beginBackup(ctx, run context.Context, at time.Time, begun func(
 	s.mark("the backup begins")
 	begun()
 	s.backup.watching.Go(func() {
-		if _, err := s.local.Kestrel(run, "backup", "run", "--to", s.backup.dir); run.Err() == nil {
+		if _, err := s.local.Kestrel(run, "backup", "run", "--to", s.backup.dir, "--mount-point", "/"); run.Err() == nil {
 			s.injector.Fail(fmt.Errorf("the backup has ended: %w", err))
 		}
 	})

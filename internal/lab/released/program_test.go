@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 // commandVariable makes the test's own program act as kestrel.
@@ -71,6 +73,16 @@ func (p program) run(args ...string) reply {
 func (p program) wallet(name string, args ...string) reply {
 	p.t.Helper()
 	return p.run(slices.Concat([]string{"wallet"}, args, []string{"--wallet", name + ".wallet"})...)
+}
+
+// firstIssuer returns the address that genesis gave the authority coin.
+func (p program) firstIssuer() string {
+	p.t.Helper()
+	c, err := cluster.Load(p.dir + "/" + cluster.FileName)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	return c.Genesis.Issuer().String()
 }
 
 // issue mints or redeems.

@@ -39,7 +39,7 @@ func TestAnUpgradeCanBeRolledBackAfterARestore(t *testing.T) {
 	kestrel.issue("mint", "700")
 	kestrel.run("credential", "issue", "backup", "default")
 
-	backup := exec.CommandContext(ctx, kestrel.path, "backup", "run", "--to", store)
+	backup := exec.CommandContext(ctx, kestrel.path, "backup", "run", "--to", store, "--mount-point", "/")
 	backup.Dir, backup.Env = dir, append(os.Environ(), commandVariable+"=1", "XDG_CACHE_HOME="+dir, "HOME="+dir)
 	check(backup.Start())
 	for _, err := kestrel.try("", "backup", "status", "--from", store); err != nil; _, err = kestrel.try("", "backup", "status", "--from", store) {
@@ -53,7 +53,7 @@ func TestAnUpgradeCanBeRolledBackAfterARestore(t *testing.T) {
 
 	c.Kill(c.EveryNode()...)
 	kestrel.wallet("issuer", "claims", "--since", "1h", "--out", "issuer.claims")
-	kestrel.run("restore", "build", "--from", store, "--claims", "issuer.claims", "--destroyed", "a,b,c,d,e", "--supply", "700", "--redeemed", "0")
+	kestrel.run("restore", "build", "--from", store, "--claims", "issuer.claims", "--destroyed", "a,b,c,d,e", "--supply", "700", "--redeemed", "0", "--issuer", kestrel.firstIssuer())
 	if _, err := released.try("", "restore", "fetch", "--from", store, "--out", dir, "--anchors", string(c.Anchors)); err == nil {
 		t.Fatal("the release has fetched bundles that would not wait for their time")
 	}

@@ -52,7 +52,7 @@ func TestTheBackupsOfTheSecondReleaseAreRestored(t *testing.T) {
 				os.Remove(dir + "/claims/load")
 				kestrel.run("wallet", "claims", "--journal", "journal", "--since", "2027-01-01", "--out", "claims/load")
 			}
-			kestrel.run(append([]string{"restore", "build", "--from", store, "--claims", "claims", "--supply", fmt.Sprint(minted + told.MintedLater - redeemed), "--redeemed", fmt.Sprint(redeemed)}, strings.Fields(remains)...)...)
+			kestrel.run(append([]string{"restore", "build", "--from", store, "--claims", "claims", "--supply", fmt.Sprint(minted + told.MintedLater - redeemed), "--redeemed", fmt.Sprint(redeemed), "--issuer", kestrel.firstIssuer()}, strings.Fields(remains)...)...)
 			if err := os.RemoveAll(dir + "/nodes"); err != nil {
 				t.Fatal(err)
 			}
