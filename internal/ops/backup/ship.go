@@ -68,6 +68,8 @@ type Config struct {
 	Store      store.Store
 	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
+	// CheckPlace, if set, has the last word on whether a store is begun there.
+	CheckPlace func() error
 
 	BaseEvery      time.Duration
 	BytesPerSecond int // at which checkpoints are copied, and at which the store is read back. Logs have no limit.
@@ -140,7 +142,7 @@ func (s *shipper) locked(do func()) {
 func (s *shipper) persist(ctx context.Context, write func() error) error {
 	for {
 		err := write()
-		if errors.Is(err, store.ErrKeysExpired) { // its unit starts it again, and reads the keys afresh
+		if errors.Is(err, store.ErrKeysExpired) || errors.Is(err, store.ErrUnconditional) { // its unit starts it again, and reads its settings afresh
 			s.fail(err)
 		}
 		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
