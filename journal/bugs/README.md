@@ -599,3 +599,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
 | [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
 | [3501](3501-a-plan-has-one-coin-too-many.md) | A restore's plan has one coin more than the cluster had | not a bug |
+| [3600](3600-dead-bank-stops-receipts.md) | One dead bank stops the receipts for all others | mended |
