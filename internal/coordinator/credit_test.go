@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/coordinator/window"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestValidatorsShareOneTotalOfCredit(t *testing.T) {
+	for name, c := range map[string]struct {
+		waiting []int
+		share   int
+	}{
+		"nothing waits":      {[]int{0, 0, 0, 0, 0}, 1000},
+		"all are busy":       {[]int{300, 250, 200, 200, 300}, 200},
+		"two sites are lost": {[]int{0, 0, 200, 200, 200}, 333},
+		"one is flooded":     {[]int{800, 50, 50, 0, 0}, 900},
+		"far too much waits": {[]int{9000, 4000, 4000, 0, 0}, 200},
+	} {
+		if got := shareOf(1000, c.waiting); got != c.share {
+			t.Errorf("%s: each may have %d bytes waiting", name, got)
+		}
+	}
+}
+
+// No flight ever lands. Each validator sends all that it may.
+func TestTheQueueHoldsNoMoreThanTheCredit(t *testing.T) {
+	const rated, least, validators = 1 << 20, 1 << 10, 5
+	in := intake{common: new(common), grants: make([]grant, validators)}
+	in.Limits.LeastWindowBytes, in.queue = least, window.New[*request](window.Config{LeastBytes: least, RatedPerSecond: rated}, 0, window.Legacy{})
+	for ; in.now < 5*time.Second; in.now += 20 * time.Millisecond {
+		for w, g := range in.grants {
+			if bytes := min(max(g.limit, least)-g.sent, rated/50); bytes > 0 {
+				in.noteSent(waiter(w), &protocol.Submit{Sent: g.sent + bytes})
+				in.queue.AddFrom(w, in.now, []queuedPayment{{Bytes: int(bytes)}})
+			}
+		}
+		in.queue.Launch(in.now, window.Log, len(in.queue.Take(in.now, nil))*least)
+		in.grantCredit()
+	}
+	if total := int(rated * creditTime.Seconds()); in.queue.Bytes() > total*11/10 || in.queue.Bytes() < total*9/10 {
+		t.Errorf("%d bytes wait, and the credit is %d", in.queue.Bytes(), total)
+	}
+}

@@ -1,0 +1,54 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestQuestionsNeedNoCreditAndPaymentsWaitForIt(t *testing.T) {
+	credit, f, now := 0, NewAccount().NewFlow(), time.Now()
+	q := &Queue{interval: modelInterval, Credit: func() int { return credit }}
+	for range 3 {
+		q.push(Job{To: 10, bytes: jobBytes, Arrived: now, flow: f})
+	}
+	q.push(Job{To: 1, bytes: minItemBytes, Arrived: now, flow: f.Questions})
+	if next, _ := q.Take(now); len(next.Jobs) != 1 || next.Payments != 0 || q.UntilDue(now) != modelInterval {
+		t.Fatalf("without credit it handed out %+v, and looks again after %v", next, q.UntilDue(now))
+	}
+	credit = 20
+	first, _ := q.Take(now)
+	if second, _ := q.Take(now); first.Payments != credit || second.Payments != 0 {
+		t.Errorf("with credit for %d payments it handed out %d, and %d more before those had been submitted", credit, first.Payments, second.Payments)
+	}
+}
+
+// The flood sends this validator less than the other provider does.
+func TestTheBusiestProviderOfTheClusterIsRefusedFirst(t *testing.T) {
+	modest, flood := &sender{Flow: Flow{account: NewAccountOf("modest")}, perSecond: 450}, &sender{Flow: Flow{account: NewAccountOf("flood")}, perSecond: 400}
+	m := newModel(flood, modest)
+	m.grants, m.Credit = 550, func() int { return m.credit / 1000 }
+	m.Compare = func(own []protocol.Use) []protocol.Use {
+		return protocol.Busiest(append(own, protocol.Use{Provider: flood.account.provider, Amount: 100_000}))
+	}
+	if m.run(10 * time.Second); modest.refused > 0 || modest.longestWait > 2*overloadWait || flood.served == 0 {
+		t.Errorf("the modest had %d refused and waited up to %v, and the flood had %d served", modest.refused, modest.longestWait, flood.served)
+	}
+}
+
+func TestAnOldPaymentPassesItsOwnStreamsAndNoOtherProvidersOnceItsProviderIsRefused(t *testing.T) {
+	q, f, now := &Queue{interval: modelInterval}, NewAccount().Calls, time.Now()
+	ages := func() (ages [2]time.Duration) {
+		q.push(Job{To: 1, bytes: ordinaryBytes, Arrived: now, born: now, flow: f})
+		q.push(Job{To: 1, bytes: ordinaryBytes, Arrived: now, born: now.Add(-time.Minute), flow: f})
+		next, _ := q.Take(now)
+		return [2]time.Duration{next.Jobs[0].Age(now), next.Jobs[1].Age(now)}
+	}
+	if got := ages(); got != [2]time.Duration{MaxAge, 0} {
+		t.Errorf("they left with the ages %v", got)
+	}
+	if f.account.shedAt = now; ages() != [2]time.Duration{} {
+		t.Error("a provider that is being refused is believed")
+	}
+}
