@@ -57,7 +57,7 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - A kill between removing a list's note of its wait and sending its refusal may let the repeat be paid. A list that is repeated while a device's unsigned payment holds its coins holds up new lists (2240).
 - While the archive with a sale's outcome is away, its refund is told to try again (2220).
 - One order got 503 for over 90 s under a saturated limit.
-- Each seen once: `"dryRun": null` pays the list, `"deviceKey": null` makes an owner whose key the bank holds, and a release to oneself prints as a capture.
+- Seen once: a release to oneself prints as a capture.
 - `pay.mjs` ends each call after 2 s, so it should never pay over round trips above 0.7 s. A pending payment's error may pass the 8 KiB that some gRPC clients allow for trailers.
 - The shop's `GET /orders/REF` and `wallet request REF` show a sale as paid while its mark waits, and a repeat of the receipt then sells too.
 

@@ -13,7 +13,7 @@ import (
 )
 
 // strictJSON refuses a field that it does not know, which may be a misspelt key or amount, a whole number that is written with decimals,
-// and null for an amount whose absence means all of it. It writes every field.
+// and null for a field whose absence is a choice. It writes every field.
 type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }
@@ -39,19 +39,26 @@ func (strictJSON) Unmarshal(text []byte, into any) error {
 	if err := decoder.Decode(&object); err != nil {
 		return err
 	}
-	return checkAmounts(object, message.ProtoReflect().Descriptor())
+	return checkValues(object, message.ProtoReflect().Descriptor())
 }
 
-// checkAmounts refuses such amounts as "25.00" and "1.000", which protobuf's JSON takes for 25 and 1.
-func checkAmounts(object map[string]any, message protoreflect.MessageDescriptor) error {
+// absenceIsAChoice reports whether a call that lacks a field goes ahead, and does something else with money or keys. Protobuf's JSON takes
+// null for absence, but programs also write it for a setting that they failed to read, and JavaScript for NaN. Elsewhere null stays allowed:
+// encoders write it for a time that is not set, and people for no reference or no cursor.
+func absenceIsAChoice(field protoreflect.FieldDescriptor) bool {
+	return field.Kind() == protoreflect.BoolKind || field.HasOptionalKeyword() || field.Name() == "captured" || field.Name() == "valid_seconds"
+}
+
+// checkValues refuses those nulls, and such amounts as "25.00" and "1.000", which protobuf's JSON takes for 25 and 1.
+func checkValues(object map[string]any, message protoreflect.MessageDescriptor) error {
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
 		value, given := object[field.JSONName()]
 		if !given {
 			value, given = object[field.TextName()]
 		}
-		if given && value == nil && field.Kind() == protoreflect.Uint64Kind && field.HasOptionalKeyword() { // JavaScript writes NaN so
-			return fmt.Errorf("%q is null: give whole minor units, or leave it out", field.JSONName())
+		if given && value == nil && absenceIsAChoice(field) {
+			return fmt.Errorf("%q is null: give it a value, or leave it out", field.JSONName())
 		}
 		values, isList := value.([]any)
 		if !isList {
@@ -60,7 +67,7 @@ func checkAmounts(object map[string]any, message protoreflect.MessageDescriptor)
 		for place, value := range values {
 			var err error
 			if inner, ok := value.(map[string]any); ok {
-				err = checkAmounts(inner, field.Message())
+				err = checkValues(inner, field.Message())
 			} else if field.Kind() == protoreflect.Uint64Kind && strings.Contains(fmt.Sprint(value), ".") {
 				err = fmt.Errorf("%q is %.40s: give whole minor units, with no point", field.JSONName(), value)
 			}
