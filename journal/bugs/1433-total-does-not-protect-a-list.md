@@ -1,6 +1,6 @@
 # 1433. A list's total does not show its split amounts
 
-Mended in part. 2027-01-09. An outside test of the clients found it.
+Mended. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -30,3 +30,7 @@ A second reader's report: "Reran the finder's script, which holds."
 
 A total is also read with the next cell under any heading of text, such as `note` or `Employee ID` (`TestASplitTotalShowsUnderAnyColumnOfText`).
 Under other headings, a split total passes only if the parts before the commas add up. Then the parts after them do too, so the file is a sound list with two totals, which 1bac1a95 pays.
+
+## The cure
+
+2027-01-10. Such lines are now [refused by themselves](831-comma-splits-an-amount.md#the-cure), and the same rule applies to the total's row under any heading. The list of headings of text is deleted.

@@ -1,6 +1,6 @@
 # 831. An unquoted `1,250.00` is paid as 1.00
 
-Mended in part. 2027-01-09. X7, found by an outside test of the wallet and the service.
+Mended. 2027-01-09. X7, found by an outside test of the wallet and the service.
 
 ## How it showed
 
@@ -29,6 +29,11 @@ One case is left. If every line has one cell for each heading, and the next colu
 A tester got nine more lists past our first form. One number among the references excused every line, and an amount with a currency, a space or odd groups was not taken for one.
 Now only a column of like numbers excuses a line, and a line that is longer than another is refused if any short number follows its amount. The test is `TestNoOtherLineAndNoSpellingExcusesASplitAmount`.
 
-## What is left
+## The cure
 
-`TestAmountsThatAreSplitInEveryLineAreRefused` shows the last case, and fails. `TestSoundListsThatResembleSlipsAreRead` requires the same bytes to be paid, so no reader can pass both.
+2027-01-10. No reader can pay both meanings of the same bytes, so it now pays neither. A line is refused whenever its amount and the next cell could be one number, whatever the other lines have.
+So is one in which a split number before the amount could have pushed it along. The rules by which a column of like numbers excused a line are deleted.
+
+A sound list with commas, whole amounts and short numbers just after them must have its columns moved, its amounts quoted, or semicolons. Its lines are then the same, so an unfinished one can be finished.
+Text with a comma just before the amount, as in `May, 2027,500`, is still found only if it makes its line longer than another or than the headings. To refuse the rest would refuse every list with a name, an amount and a numbered reference.
+The test is `TestAmountsThatAreSplitInEveryLineAreRefused`.

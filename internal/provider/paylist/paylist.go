@@ -72,9 +72,9 @@ func hasAddress(r row) bool {
 	return slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(strings.ToLower(cell), addressPrefix) })
 }
 
-func trim(cell string) string {
-	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) })
-}
+func isBlank(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) }
+
+func trim(cell string) string { return strings.TrimFunc(cell, isBlank) }
 
 func wordsOf(heading string) []string {
 	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
@@ -148,7 +148,7 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 		total, rows = &rows[last], rows[:last]
 	}
 	list, errs := List{Payees: make([]wallet.Payee, len(rows))}, make([]error, len(rows))
-	shape := l.shapeOf(rows, format)
+	shape := l.shapeOf(rows)
 	var checks errgroup.Group
 	for first, step := 0, runtime.GOMAXPROCS(0); first < step; first++ { // checking a key takes 50 µs
 		checks.Go(func() error {
@@ -182,26 +182,19 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 
 // checkTotal passes over a full row that adds up only other columns.
 func (l layout) checkTotal(r row, sum uint64, format Format) error {
-	given := r.cell(l.amount)
-	if given == "" && len(r.cells) < len(l.headings.cells) {
-		given = r.cell(slices.IndexFunc(r.cells, isNumber))
+	cell := l.amount
+	if r.cell(cell) == "" && len(r.cells) < len(l.headings.cells) {
+		cell = slices.IndexFunc(r.cells, isNumber)
 	}
-	if split, _ := l.mayBeSplit(r, format); split && !mayBeAddedUp(l.headings.cell(l.amount+1)) {
-		given += "," + r.cell(l.amount+1)
+	given := r.cell(cell)
+	if l.mayBeSplit(r, cell) {
+		return errTwoReadings("the total", given, given+","+r.cell(cell+1))
 	}
 	if stated, err := format.amount(given); given != "" && (err != nil || stated != sum) {
 		return fmt.Errorf("the total is given as %.40q, and the lines add up to %d minor units", given, sum)
 	}
 	return nil
 }
-
-// mayBeAddedUp is false of a column that has no heading, or is headed as one of references or other text.
-func mayBeAddedUp(heading string) bool {
-	words := wordsOf(heading)
-	return heading != "" && (len(words) == 0 || !slices.Contains(textHeadings, words[len(words)-1]))
-}
-
-var textHeadings = append([]string{"note", "notes", "comment", "comments", "remark", "remarks", "name", "id", "code", "purpose", "details", "text", "message"}, headings["reference"]...)
 
 var isTotal = regexp.MustCompile(`(?i)^(grand )?(total|sum)s?:?$`)
 
@@ -218,7 +211,7 @@ func (l layout) payee(r row, s shape, format Format, issuer money.Owner) (p wall
 	if p.Amount, err = format.amount(r.cell(l.amount)); err != nil {
 		return p, err
 	}
-	if err := l.checkDelimiters(r, s, format); err != nil {
+	if err := l.checkDelimiters(r, s); err != nil {
 		return p, err
 	}
 	if !utf8.ValidString(r.cell(l.reference)) {

@@ -16,10 +16,9 @@ var (
 
 	isNumber    = regexp.MustCompile(`^\d[\d.,'’\pZ]*$`).MatchString
 	endsInDigit = regexp.MustCompile(`\d$`).MatchString
-	isZeros     = regexp.MustCompile(`^00+$`).MatchString
 	// These are what can stand before and after a comma in an amount, as people type one. A dash or a currency may follow it.
 	startOfAmount = regexp.MustCompile(`^\d+([.'’\pZ]\d{3})*$`)
-	restOfAmount  = regexp.MustCompile(`^(\d{1,3}(?:\.\d+)?)[-–./]*\pZ*(?:\p{Sc}|\pL{1,4}\.?)?$`)
+	restOfAmount  = regexp.MustCompile(`^(\d|\d{2,3}(\.\d+)?)[-–./]*\pZ*(?:\p{Sc}|\pL{1,4}\.?)?$`)
 )
 
 // checkQuotes fails if a row's quote marks enclose another payee's line, or are two ditto marks.
@@ -53,61 +52,58 @@ type shape struct {
 	fewestCells int
 	// digitsBefore says that some cell before an amount ends in a digit.
 	digitsBefore bool
-	// These say what follows the amounts, where it cannot be a part of them.
-	wordsAfter, numbersAfter, decimalsAfter bool
 }
 
-func (l layout) shapeOf(rows []row, format Format) (s shape) {
+func (l layout) shapeOf(rows []row) (s shape) {
 	for i, r := range rows {
 		if i == 0 || len(r.cells) < s.fewestCells {
 			s.fewestCells = len(r.cells)
 		}
 		s.digitsBefore = s.digitsBefore || l.amount-1 != l.address && endsInDigit(r.cell(l.amount-1))
-		if next := r.cell(l.amount + 1); !isNumber(next) {
-			s.wordsAfter = s.wordsAfter || next != ""
-		} else if _, wellFormed := l.mayBeSplit(r, format); !wellFormed {
-			s.numbersAfter, s.decimalsAfter = true, s.decimalsAfter || strings.Count(next, ".") == 1
-		}
 	}
 	return s
 }
 
-// mayBeSplit reports whether a row's amount and the cell after it could be one amount, and whether that would be one which the format allows.
-func (l layout) mayBeSplit(r row, format Format) (may, wellFormed bool) {
-	amount, next := r.cell(l.amount), r.cell(l.amount+1)
-	rest := restOfAmount.FindStringSubmatch(next)
-	if l.delimiter != "," || rest == nil || !startOfAmount.MatchString(amount) {
-		return false, false
+// mayBeSplit reports whether a cell and the next could be one number with a comma in it.
+func (l layout) mayBeSplit(r row, cell int) bool {
+	start, rest := r.cell(cell), r.cell(cell+1)
+	if l.delimiter != "," || !startOfAmount.MatchString(start) || !restOfAmount.MatchString(rest) {
+		return false
 	}
-	// A writer who puts a space after every delimiter puts none within an amount.
-	if !strings.Contains(r.text, amount+","+next) && (!strings.Contains(r.text, amount+", "+next) || strings.Contains(l.headings.text, ", ")) {
-		return false, false
+	if strings.Contains(l.headings.text, ", ") { // a writer who puts a space after every delimiter puts none within a number
+		return strings.Contains(r.text, start+","+rest)
 	}
-	thousands := format.allows(".") && amountForms["."].MatchString(amount+","+rest[1])
-	return true, thousands || format.allows(",") && len(rest[1]) <= format.Decimals
+	return strings.Contains(withoutBlanks(r.text), withoutBlanks(start+","+rest))
+}
+
+func withoutBlanks(text string) string { return strings.Join(strings.FieldsFunc(text, isBlank), "") }
+
+func errTwoReadings(what, one, other string) error {
+	return fmt.Errorf("%s may be %.40q or %.40q: put quotes around it and around any cell that has the delimiter in it, or make the amounts the last column, and give every line one cell for each heading", what, one, other)
 }
 
 // checkDelimiters fails if a delimiter that was meant as text may have split a row's amount, or pushed it into a later column.
-// A table whose rows are all full, with a column of like numbers after its amounts, is taken as it stands.
-func (l layout) checkDelimiters(r row, s shape, format Format) error {
-	doubt := func(other string) error {
-		return fmt.Errorf("its amount may be %.40q or %.40q: put quotes around the amount, and around any cell that has %q in it, and give every line one cell for each heading", r.cell(l.amount), other, l.delimiter)
+// No other row excuses a split amount, since its writer may have split them all.
+func (l layout) checkDelimiters(r row, s shape) error {
+	amount := r.cell(l.amount)
+	if l.mayBeSplit(r, l.amount) {
+		return errTwoReadings("its amount", amount, amount+","+r.cell(l.amount+1))
 	}
-	overOthers, overHeadings := len(r.cells)-s.fewestCells, len(r.cells)-len(l.headings.cells)
-	if may, wellFormed := l.mayBeSplit(r, format); may {
-		next := r.cell(l.amount + 1)
-		tooLong := overOthers > 0 || (overHeadings > 0 || l.headings.cell(l.amount+1) == "") && !s.numbersAfter
-		unlikeItsColumn := s.wordsAfter || isZeros(next) || strings.Contains(next, ".") && !s.decimalsAfter
-		if tooLong || s.wordsAfter && isNumber(next) || wellFormed && (unlikeItsColumn || overHeadings < 0) {
-			return doubt(r.cell(l.amount) + "," + next)
+	if l.amount <= l.address+1 { // a split before the address would have moved that too
+		return nil
+	}
+	var pushed, splits int
+	if overOthers, overHeadings := len(r.cells)-s.fewestCells, len(r.cells)-len(l.headings.cells); s.digitsBefore || overOthers > 0 && overHeadings > 0 {
+		pushed = max(overOthers, overHeadings)
+	}
+	for cell := l.address + 1; cell < l.amount; cell++ {
+		if l.mayBeSplit(r, cell) {
+			splits++
 		}
 	}
-	// A split before the address would have moved that too.
-	if l.amount > l.address+1 && (s.digitsBefore || overOthers > 0 && overHeadings > 0) {
-		for by := 1; by <= max(overOthers, overHeadings); by++ {
-			if later := r.cell(l.amount + by); isNumber(later) {
-				return doubt(later)
-			}
+	for by := 1; by <= max(pushed, splits); by++ {
+		if later := r.cell(l.amount + by); isNumber(later) {
+			return errTwoReadings("its amount", amount, later)
 		}
 	}
 	return nil

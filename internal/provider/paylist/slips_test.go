@@ -65,9 +65,9 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,amount,note\nANN,500,\"1 High St,\nYork\n\"\nBOB,7,\"\nwas, until May:\nANN\"\n",
 		"address,amount,note\nANN,500,\"\"\"\"\nBOB,7,\",\"\n",
 		"note,address,amount\n\"York,\n12\",ANN,500\n,BOB,7\n",
-		"address,amount,reference\nANN,500,101\nBOB,7,102\n",
-		"address,amount,reference\nANN,500,001\nBOB,7,\nTotal,507\n",
-		"address,amount,reference\nANN,500,999,\nBOB,7,1000,\n",
+		"address,reference,amount\nANN,101,500\nBOB,102,7\n",
+		"address,amount,reference\nANN,\"500\",101\nBOB,\"7\",102\n",
+		"address,amount,reference\nANN,500,1001\nBOB,7,1002\n",
 		"address,amount,reference\nANN,500,May,,\nBOB,7\n",
 		"address,amount,reference\nANN,500,\"101\"\nBOB,7\n",
 		"address, amount, reference\nANN, 500, 101\nBOB, 7\n",
@@ -75,7 +75,6 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,amount,reference\nANN,500,31.01.2027\nBOB,7\n",
 		"address,amount,reference\nANN,500.00,101\nBOB,7.00\n",
 		"address;amount;reference\nANN;500;101\nBOB;7\n",
-		"address,amount,gross\nANN,500,620.50\nBOB,7,8.25\n",
 		"address,name,amount,reference\nANN,Ann,500,1042\nBOB,Bob,7\n",
 		"address,name,amount,reference\nANN,Ann,500,1042,\nBOB,Bob,7,1043,\n",
 		"Address,Amount,Amount (USD),Value\nANN,500,5500,x\nBOB,7,7.7,y\n",
@@ -104,8 +103,8 @@ func TestNoOtherLineAndNoSpellingExcusesASplitAmount(t *testing.T) {
 
 func TestATotalOrAColumnOfWordsShowsASplitAmount(t *testing.T) {
 	wantRefusals(t, map[string]string{
-		"address,amount,reference\nANN,1,250\nBOB,2,500\nTotal,3,750\n":             "line 4: the total",
-		"name,address,amount,reference\nann,ANN,1,250\nbob,BOB,2,500\nTotal,3750\n": "line 4: the total",
+		"address,amount,reference\nANN,1,250\nBOB,2,500\nTotal,3,750\n":             "line 2: its amount may be",
+		"name,address,amount,reference\nann,ANN,1,250\nbob,BOB,2,500\nTotal,3750\n": "line 2: its amount may be",
 		"address,amount\nANN,5\nBOB,6\nTotal,11,000\n":                              "line 4: the total",
 		"address,amount,reference,note\nANN,500,wages,may\nBOB,1250,250,000\n":      "line 3: its amount may be",
 	})
@@ -113,10 +112,23 @@ func TestATotalOrAColumnOfWordsShowsASplitAmount(t *testing.T) {
 
 func TestASplitTotalShowsUnderAnyColumnOfText(t *testing.T) {
 	const lines = "\nANN,1,250\nBOB,2,500\nTotal,3,750\n"
-	for _, heading := range []string{"note", "Comments", "Employee ID", "memo,reference"} {
-		wantRefusals(t, map[string]string{"address,amount," + heading + lines: "line "})
+	for _, heading := range []string{"note", "Comments", "Employee ID", "memo,reference", "miles"} {
+		wantRefusals(t, map[string]string{
+			"address,amount," + heading + lines:                         "line ",
+			"address,amount," + heading + "\nANN,1\nBOB,2\nTotal,3,000": "line 4: the total",
+		})
 	}
-	if list, err := Parse(named.Replace("address,amount,miles"+lines), Format{}, money.Owner{}); err != nil || list.Total != 3 {
-		t.Errorf("a list that adds up two columns pays %d: %v", list.Total, err)
-	}
+}
+
+func TestAmountsThatAreSplitInEveryLineAreRefused(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,amount,reference\nANN,500,101\nBOB,7,102\n":          "its amount may be",
+		"address,amount,reference\nANN,500,001\nBOB,7,\nTotal,507\n":  "its amount may be",
+		"address,amount,reference\nANN,500,999,\nBOB,7,1000,\n":       "its amount may be",
+		"address,amount,gross\nANN,500,620.50\nBOB,7,8.25\n":          "its amount may be",
+		"address,amount,reference\nANN,12,50\nBOB,7,25\n":             "its amount may be",
+		"address,amount,reference\nANN,1,\u00a0250\nBOB,2 ,500\n":     "its amount may be",
+		"amount,reference,address\n1,250,ANN\n":                       "its amount may be",
+		"address,gross,amount,note\nANN,1,500,9500\nBOB,2,400,1800\n": "its amount may be",
+	})
 }
