@@ -77,3 +77,8 @@ func (w *Wallet) ShowRequest(ctx context.Context, c Cluster, reference string) (
 	out, err := handler{cluster: c}.getRequest(ctx, w, &walletapi.GetRequestRequest{Reference: reference})
 	return out.GetRequest().GetDoubtful(), err
 }
+
+// MakeWithNoUptime makes a store one that was made on a system with no /proc, under a clock that was so fast.
+func (s *Store) MakeWithNoUptime(fastSeconds int64) error {
+	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime{} })
+}

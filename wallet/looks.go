@@ -181,7 +181,7 @@ func (s *Store) lookAt(ctx context.Context, m marks) error {
 		}
 		s.fence.answeredAt.Store(new(time.Now()))
 		// A new store saves where its first look began, since it could not tell that after a reboot.
-		if row := s.fence.row.Load(); seen.next != from || row.Unchecked || row.Next.Expiry == 0 && row.Uptime.Boot != "" {
+		if row := s.fence.row.Load(); seen.next != from || row.Unchecked || row.Next.Expiry == 0 && row.Made != 0 {
 			if err := s.record(ctx, m, seen); err != nil {
 				return err
 			}
@@ -211,14 +211,12 @@ func (m marks) lookFrom(row *fenceRow) markPlace {
 	now, from := clusterTime(m.info).Unix(), row.Next
 	switch {
 	case from.Expiry != 0:
-	case row.Uptime != uptime{}:
+	case row.Made != 0:
 		if age, known := row.Uptime.since(); known && timeOfDay(m.info).Add(-age).Sub(time.Unix(row.Made, 0)).Abs() <= clockTolerance {
 			from.Expiry = m.roundUp(min(row.Made, now-int64(age/time.Second)))
 		}
-	case row.Made != 0 && row.Made <= now+m.step():
-		from.Expiry = m.roundUp(min(row.Made, now))
 	default:
-		from.Expiry = m.roundUp(min(max(row.Made, m.lastLine), now) - clockErrorSteps*m.step())
+		from.Expiry = m.roundUp(min(m.lastLine, now) - clockErrorSteps*m.step())
 	}
 	if earliest := now - maxLookSteps*m.step(); from.Expiry < earliest {
 		return markPlace{Expiry: m.roundUp(earliest)}

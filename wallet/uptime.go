@@ -24,8 +24,8 @@ func hostUptime() uptime {
 	return uptime{strings.TrimSpace(string(boot)), elapsed}
 }
 
-// since knows nothing of a reading from another boot, or another host.
+// since knows nothing of a reading from another boot or another host, or of a host that gives none.
 func (u uptime) since() (_ time.Duration, known bool) {
 	now := hostUptime()
-	return now.Elapsed - u.Elapsed, now.Boot == u.Boot && now.Elapsed >= u.Elapsed
+	return now.Elapsed - u.Elapsed, u.Boot != "" && now.Boot == u.Boot && now.Elapsed >= u.Elapsed
 }

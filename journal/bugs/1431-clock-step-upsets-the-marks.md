@@ -1,6 +1,6 @@
 # 1431. A step of the host's clock makes a store stale, or ends its marks
 
-Mended in part. 2027-01-09. An outside test of the clients found it.
+Mended. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -33,6 +33,9 @@ A new store saves its host's boot and uptime. Its first look begins at its makin
 The tests are in `wallet/uptime_linux_test.go`. The cost is up to 100 s, once, for a store that is first used after a reboot, on another host, or was made under a clock that was over a minute wrong.
 Hosts with no `/proc` still go by their clocks. We could not run one.
 
-## The expected failure
+## The cure
 
-`TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice` stands in for a host with no `/proc`.
+2027-01-10. A host that gives no uptime now counts as one that has rebooted, so a new store's first look there covers all 35 days. That takes up to 100 s, once.
+`TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice` stands in for such a host.
+
+A store from before there were marks still looks back only to a day before its last line. The full look would hold up every such wallet at its upgrade.
