@@ -20,7 +20,7 @@ const (
 	journalPattern  = "payments-*.journal"
 	// filesInFullJournal is how many files share a journal's room.
 	filesInFullJournal = 16
-	// gapPrefix begins the name of a file, which ends in the Unix time up to which payments may be missing. It is empty, so that a full disk takes it.
+	// gapPrefix begins the name of a file, which ends in the Unix time up to which payments may be missing.
 	gapPrefix = "lacks-until-"
 )
 
@@ -59,19 +59,19 @@ func (f *journalFiles) checkPlace() error {
 	return fmt.Errorf("%s has been replaced", f.file.Name())
 }
 
-func (f *journalFiles) start() error {
+// syncDir is replaced by a test, since no file system fails at that alone when asked.
+var syncDir = durable.SyncDir
+
+func (f *journalFiles) start() (err error) {
 	f.end()
-	dir, err := os.Open(f.dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
 	if f.file, err = os.CreateTemp(f.dir, journalPattern); err != nil {
 		return err
 	}
 	f.openedAt, f.written, f.swept = time.Now(), 0, false
-	_ = dir.Sync() // which not every system can do
-	return nil
+	if err = syncDir(f.dir); err != nil { // a power cut could remove the file, with all that is synced in it
+		f.end()
+	}
+	return err
 }
 
 func (f *journalFiles) end() {
