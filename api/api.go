@@ -126,8 +126,8 @@ func parseField(name, text string, parse func([]byte) error) error {
 func NewCoin(c money.Coin) *Coin {
 	return &Coin{
 		Payment:    c.Payment.String(),
-		Index:      uint32(c.Index),
-		KeyVersion: uint32(c.KeyVersion),
+		Index:      new(uint32(c.Index)),
+		KeyVersion: new(uint32(c.KeyVersion)),
 		Owner:      c.Owner.String(),
 		Value:      c.Value,
 	}
@@ -136,7 +136,7 @@ func NewCoin(c money.Coin) *Coin {
 // Parse is the inverse of [NewCoin]. Its error names the field.
 func (x *Coin) Parse() (money.Coin, error) {
 	if x.GetIndex() > math.MaxUint16 || x.GetKeyVersion() > math.MaxUint8 || x.GetValue() > money.MaxValue {
-		return money.Coin{}, fmt.Errorf("no coin has index %d, key version %d and value %d: one is too large", x.Index, x.KeyVersion, x.Value)
+		return money.Coin{}, fmt.Errorf("no coin has index %d, key version %d and value %d: one is too large", x.GetIndex(), x.GetKeyVersion(), x.Value)
 	}
 	c := money.Coin{Index: uint16(x.GetIndex()), Output: money.Output{KeyVersion: uint8(x.GetKeyVersion()), Value: x.GetValue()}}
 	err := cmp.Or(parseField("payment", x.GetPayment(), c.Payment.UnmarshalText), parseField("owner", x.GetOwner(), c.Owner.UnmarshalText))

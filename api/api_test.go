@@ -23,13 +23,13 @@ func TestEveryBrokenRuleHasItsOwnReason(t *testing.T) {
 // A field that was cut to fit would make the question one about another coin.
 func FuzzCoin(f *testing.F) {
 	good := api.NewCoin(money.Coin{Payment: money.ID{1}, Index: 2, Output: money.Output{Owner: money.PublicKey{3}.Owner(), Value: 4}})
-	f.Add(good.Payment, good.Index, good.KeyVersion, good.Owner, good.Value)
-	f.Add(good.Payment, uint32(1<<16), good.KeyVersion, good.Owner, good.Value)
-	f.Add(good.Payment, good.Index, uint32(1<<8), good.Owner, good.Value)
-	f.Add(good.Payment, good.Index, good.KeyVersion, good.Owner, uint64(money.MaxValue+1))
-	f.Add(good.Payment[2:], good.Index, good.KeyVersion, good.Owner, good.Value)
+	f.Add(good.Payment, good.GetIndex(), good.GetKeyVersion(), good.Owner, good.Value)
+	f.Add(good.Payment, uint32(1<<16), good.GetKeyVersion(), good.Owner, good.Value)
+	f.Add(good.Payment, good.GetIndex(), uint32(1<<8), good.Owner, good.Value)
+	f.Add(good.Payment, good.GetIndex(), good.GetKeyVersion(), good.Owner, uint64(money.MaxValue+1))
+	f.Add(good.Payment[2:], good.GetIndex(), good.GetKeyVersion(), good.Owner, good.Value)
 	f.Fuzz(func(t *testing.T, payment string, index, keyVersion uint32, owner string, value uint64) {
-		message := &api.Coin{Payment: payment, Index: index, KeyVersion: keyVersion, Owner: owner, Value: value}
+		message := &api.Coin{Payment: payment, Index: &index, KeyVersion: &keyVersion, Owner: owner, Value: value}
 		coin, err := message.Parse()
 		message.Payment = strings.ToLower(payment)
 		if err == nil && (!proto.Equal(api.NewCoin(coin), message) || coin.Value > money.MaxValue) {

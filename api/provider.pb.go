@@ -1261,9 +1261,9 @@ type Coin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the payment that made the coin, in hexadecimal.
 	Payment string `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
-	// Its position among that payment's outputs.
-	Index      uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	KeyVersion uint32 `protobuf:"varint,3,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	// Its position among that payment's outputs. This and key_version must be given, even if they are 0.
+	Index      *uint32 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	KeyVersion *uint32 `protobuf:"varint,3,opt,name=key_version,json=keyVersion,proto3,oneof" json:"key_version,omitempty"`
 	// The owner's address.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Value uint64 `protobuf:"varint,5,opt,name=value,proto3" json:"value,omitempty"`
@@ -1311,15 +1311,15 @@ func (x *Coin) GetPayment() string {
 }
 
 func (x *Coin) GetIndex() uint32 {
-	if x != nil {
-		return x.Index
+	if x != nil && x.Index != nil {
+		return *x.Index
 	}
 	return 0
 }
 
 func (x *Coin) GetKeyVersion() uint32 {
-	if x != nil {
-		return x.KeyVersion
+	if x != nil && x.KeyVersion != nil {
+		return *x.KeyVersion
 	}
 	return 0
 }
@@ -1813,15 +1813,17 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"a\n" +
 	"\aOutcome\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xa1\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xc5\x01\n" +
 	"\x04Coin\x12\x18\n" +
-	"\apayment\x18\x01 \x01(\tR\apayment\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
-	"\vkey_version\x18\x03 \x01(\rR\n" +
-	"keyVersion\x12\x14\n" +
+	"\apayment\x18\x01 \x01(\tR\apayment\x12\x19\n" +
+	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x88\x01\x01\x12$\n" +
+	"\vkey_version\x18\x03 \x01(\rH\x01R\n" +
+	"keyVersion\x88\x01\x01\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\x04R\x05value\x12\x1c\n" +
-	"\tauthority\x18\x06 \x01(\bR\tauthority\"6\n" +
+	"\tauthority\x18\x06 \x01(\bR\tauthorityB\b\n" +
+	"\x06_indexB\x0e\n" +
+	"\f_key_version\"6\n" +
 	"\fCoinsRequest\x12&\n" +
 	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\">\n" +
 	"\rCoinsResponse\x12-\n" +
@@ -1976,6 +1978,7 @@ func file_kestrel_v1_provider_proto_init() {
 	if File_kestrel_v1_provider_proto != nil {
 		return
 	}
+	file_kestrel_v1_provider_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

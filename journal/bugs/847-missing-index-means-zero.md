@@ -1,6 +1,6 @@
 # 847. `Coins` answers about another coin if a question leaves out `index` or `keyVersion`
 
-Mended for `keyVersion` in JSON. The rest has no cure. 2027-01-09. K5, left open by bug 208.
+Mended. 2027-01-09. K5, left open by bug 208.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The shards hold only hashes of unspent coins, so every look-up that the validato
 
 ## Tests
 
-`TestAQuestionThatLacksItsKeyVersionIsNotAnsweredAbsent`. `TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` shows the rest, and fails.
+`TestAQuestionThatLacksItsKeyVersionIsNotAnsweredAbsent`.
 
 ## Cost
 
@@ -30,3 +30,19 @@ After a new coin key, an absent coin with no version costs a question and a roun
 ## Attack
 
 A second reader's report: "Read, and not run. No flaw was seen."
+
+## The cure
+
+2027-01-10. The argument above holds only while a question may leave a 0 out. Both fields now have presence, and a question that lacks either is refused. The search through later key versions is deleted.
+
+Released Go clients leave every 0 out, and must go on working. They build each question from a whole `money.Coin`, so they cannot forget a field.
+All three releases send `application/proto`, connect-go's `User-Agent`, and `Accept-Encoding: identity`, which generated code does not send unless it is told to. Calls with those headers are taken as before.
+
+| option | why not |
+|---|---|
+| Refuse only in JSON. | A caller who forgets the field in generated code still hears "absent". |
+| Refuse only when the answer would be "absent". | "Unspent" can be of the wrong coin too, and a program would pass its tests and fail at its first spent coin. |
+| Demand `keyVersion` only once there are two. | Programs would break on the day that a stolen key is replaced. |
+
+Other generated clients must be generated afresh, and `api.Coin` has pointers for the two fields. A program that imitates the Go client's headers is not protected, and nor is one that asks a validator of an earlier release.
+The tests are `TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` and `TestOnlyTheGoClientMayLeaveOutACoinsZeroes`. Those of `internal/lab/released` run the released programs themselves.

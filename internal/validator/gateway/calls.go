@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +124,8 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 }
 
 func (s providerService) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
-	coins, err := parseAll(r.Msg.Coins, s.parseCoin)
+	zeroesLeftOut := isGoClient(r.Header())
+	coins, err := parseAll(r.Msg.Coins, func(message *api.Coin) (money.Coin, error) { return s.parseCoin(message, zeroesLeftOut) })
 	if err != nil {
 		return nil, err
 	}
@@ -133,11 +138,25 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
 }
 
-// parseCoin refuses a value of 0, which is how a missing one reads, unless the coin is said to be an authority coin, or is the first issuer's.
-func (g *Gateway) parseCoin(message *api.Coin) (money.Coin, error) {
+// isGoClient reports whether a call has the headers that package client has sent in every release: connect-go's, with compression turned off.
+// That package takes a coin's every field from a [money.Coin], so it cannot forget one, but up to 1952eb96 it left out those that are 0.
+func isGoClient(h http.Header) bool {
+	return h.Get("Content-Type") == "application/proto" && strings.HasPrefix(h.Get("User-Agent"), "connect-go/") && cmp.Or(h.Get("Accept-Encoding"), "identity") == "identity"
+}
+
+// parseCoin refuses a coin that lacks a field, since the answer would be about another coin than was meant.
+// A missing value reads as 0, so that is refused unless the coin is said to be an authority coin, or is the first issuer's.
+func (g *Gateway) parseCoin(message *api.Coin, zeroesLeftOut bool) (money.Coin, error) {
+	const missing = `the field %q is missing: give it even if it is 0, and generate any code afresh from this release's provider.proto`
 	coin, err := message.Parse()
-	if err == nil && coin.Value == 0 && coin.Owner != g.issuer && !message.Authority {
+	switch {
+	case err != nil:
+	case coin.Value == 0 && coin.Owner != g.issuer && !message.Authority:
 		err = errors.New(`the field "value" is missing, or 0: only the issuer's authority coin is worth nothing`)
+	case message.Index == nil && !zeroesLeftOut:
+		err = fmt.Errorf(missing, "index")
+	case message.KeyVersion == nil && !zeroesLeftOut:
+		err = fmt.Errorf(missing, "keyVersion")
 	}
 	return coin, err
 }

@@ -82,9 +82,9 @@ func TestAFieldThatIsMissingFromProtobufIsRefusedByName(t *testing.T) {
 	}
 }
 
-func TestAFieldWhoseZeroIsValidMayBeLeftOut(t *testing.T) {
+func TestAnAuthorityCoinsValueMayBeLeftOut(t *testing.T) {
 	r := newRig(t)
-	message := fmt.Sprintf(byteOrderMark+`{"coins": [{"payment": "%s", "owner": "%s"}, {"payment": "%[1]s", "owner": "%[2]s", "index": 1}, {"payment": "%[1]s", "owner": "%[3]s", "key_version": 0, "value": 5}]}`+"\r\n", money.ID{1}, r.issuer, payer.Owner())
+	message := fmt.Sprintf(byteOrderMark+`{"coins": [{"payment": "%s", "owner": "%s", "index": 0, "keyVersion": 0}, {"payment": "%[1]s", "owner": "%[2]s", "index": 1, "keyVersion": 0}, {"payment": "%[1]s", "owner": "%[3]s", "index": 0, "key_version": 0, "value": 5}]}`+"\r\n", money.ID{1}, r.issuer, payer.Owner())
 	response := must(r.as(protocol.Provider).Post(r.url+apiconnect.ProviderServiceCoinsProcedure, "application/json", strings.NewReader(message)))
 	if answer := wholeAnswer(response); strings.Count(answer, "COIN_STATE_ABSENT") != 3 {
 		t.Errorf("questions about two authority coins and a first output got %s", answer)

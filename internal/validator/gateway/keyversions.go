@@ -2,21 +2,17 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/money"
 )
 
-// This file has the two rules that apply once the coin key has been replaced.
+// This file has the rule that applies once the coin key has been replaced.
 
 // oldKeyGrace is how long, beyond an admission window, payments may still make coins under a replaced key.
 // It lets those that were signed already settle, and leaves time to restart the programs that read Info only once.
@@ -67,59 +63,4 @@ func usesReplacedKey(p *money.Payment, oldestAllowed uint8, now time.Time) bool 
 // Wallets' marks do, and their bytes can never change.
 func mayBeMark(p *money.Payment) bool {
 	return len(p.Inputs) == 1 && len(p.Outputs) == 1 && p.Outputs[0] == p.Inputs[0].Output && p.Outputs[0].Value == 1
-}
-
-// A coinsRequest also says which of its coins had no key version in JSON. Protobuf's own encoding cannot tell that from 0.
-type coinsRequest struct {
-	api.CoinsRequest
-	unversioned []int
-}
-
-// noteUnversioned reads a text that has been decoded already.
-func (r *coinsRequest) noteUnversioned(text []byte) error {
-	var given struct {
-		Coins []struct {
-			Camel any `json:"keyVersion"`
-			Snake any `json:"key_version"`
-		}
-	}
-	err := json.Unmarshal(text, &given)
-	for i, coin := range given.Coins {
-		if coin.Camel == nil && coin.Snake == nil {
-			r.unversioned = append(r.unversioned, i)
-		}
-	}
-	return err
-}
-
-// coinsOfAnyVersion is Coins, but does not call a coin absent for lack of its key version. A payment makes one coin at each index.
-// So if that is unspent under a later version, the caller has forgotten to name it, or asks about a coin that was never made.
-// "Unspent" would be false in one case and "absent" in the other, so the answer is "try again".
-func (s providerService) coinsOfAnyVersion(ctx context.Context, r *connect.Request[coinsRequest]) (*connect.Response[api.CoinsResponse], error) {
-	response, err := s.Coins(ctx, connect.NewRequest(&r.Msg.CoinsRequest))
-	if err != nil {
-		return nil, err
-	}
-	states, doubted := response.Msg.States, r.Msg.unversioned
-	for version := len(s.config.Cluster.Map().Topology.CoinKeys); version > 0; version-- {
-		doubted = slices.DeleteFunc(doubted, func(i int) bool { return states[i] != api.CoinState_COIN_STATE_ABSENT })
-		if len(doubted) == 0 {
-			break
-		}
-		twins := new(api.CoinsRequest)
-		for _, i := range doubted {
-			r.Msg.Coins[i].KeyVersion = uint32(version)
-			twins.Coins = append(twins.Coins, r.Msg.Coins[i])
-		}
-		found, err := s.Coins(ctx, connect.NewRequest(twins))
-		if err != nil {
-			return nil, err
-		}
-		for n, state := range found.Msg.States {
-			if state != api.CoinState_COIN_STATE_ABSENT {
-				states[doubted[n]] = api.CoinState_COIN_STATE_TRY_AGAIN
-			}
-		}
-	}
-	return response, nil
 }

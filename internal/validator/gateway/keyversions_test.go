@@ -70,16 +70,16 @@ func TestAQuestionThatLacksItsKeyVersionIsNotAnsweredAbsent(t *testing.T) {
 	p := r.paymentUnder(1)
 	r.expect("the payment", p, api.Reason_REASON_SETTLED)
 	for fields, want := range map[string]string{
-		`"value": 5`:                     "TRY_AGAIN",
-		`"value": 5, "keyVersion": null`: "TRY_AGAIN",
-		`"value": 5, "keyVersion": 1`:    "UNSPENT",
-		`"value": 5, "keyVersion": 0`:    "ABSENT",
-		`"value": 5, "key_version": "0"`: "ABSENT",
-		`"value": 6`:                     "ABSENT",
+		`"value": 5`:                     `"keyVersion" is missing`,
+		`"value": 5, "keyVersion": null`: `"keyVersion" is missing`,
+		`"value": 5, "keyVersion": 1`:    "COIN_STATE_UNSPENT",
+		`"value": 5, "keyVersion": 0`:    "COIN_STATE_ABSENT",
+		`"value": 5, "key_version": "0"`: "COIN_STATE_ABSENT",
+		`"value": 6, "keyVersion": 1`:    "COIN_STATE_ABSENT",
 	} {
-		question := fmt.Sprintf(`{"coins": [{"payment": "%s", "owner": "%s", %s}]}`, p.ID(), payer.Owner(), fields)
+		question := fmt.Sprintf(`{"coins": [{"payment": "%s", "index": 0, "owner": "%s", %s}]}`, p.ID(), payer.Owner(), fields)
 		response := must(r.as(protocol.Provider).Post(r.url+apiconnect.ProviderServiceCoinsProcedure, "application/json", strings.NewReader(question)))
-		if answer := wholeAnswer(response); !strings.Contains(answer, "COIN_STATE_"+want) {
+		if answer := wholeAnswer(response); !strings.Contains(answer, want) {
 			t.Errorf("with %s the answer is %s", fields, answer)
 		}
 	}
