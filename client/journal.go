@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"slices"
 	"strconv"
@@ -42,7 +41,7 @@ const (
 	lineTold       = 'T' // has a ref, and not a payment
 )
 
-// ErrJournal means that a journal which the config names cannot be written. Until it can, no new payment is sent, and no confirmation is reported.
+// ErrJournal means that the journal cannot be written. Until it can, no new payment is sent, and no confirmation is reported.
 var ErrJournal = errors.New("the journal of confirmed payments cannot be written: mend its disk, and send this payment again")
 
 // A journal keeps confirmed payments in a directory, which several clients may share. A line has its kind, the Unix time, and a payment in base64.
@@ -51,8 +50,6 @@ var ErrJournal = errors.New("the journal of confirmed payments cannot be written
 // Lines are numbered, so that an answer can wait for its own (held.go).
 type journal struct {
 	files       journalFiles  // which only run uses
-	droppedAt   time.Time     // when run last dropped lines
-	gapOwed     bool          // the directory does not say so yet
 	wanted      chan struct{} // somebody waits for a line
 	stop, ended chan struct{}
 
@@ -205,23 +202,6 @@ func (j *journal) close() {
 	}
 }
 
-// write fails only for a journal that the config names. Nobody has asked for the default
-// one, so that stops no payment: it drops what its disk refuses, and notes the gap as soon as it can.
-func (j *journal) write(lines []byte) error {
-	err := j.files.write(lines)
-	if j.files.maxBytes == unbounded {
-		return err
-	}
-	if err != nil {
-		if time.Since(j.droppedAt) > time.Minute {
-			slog.Warn("the Kestrel client's default journal cannot be written, so a restore could lose these payments", "error", err)
-		}
-		j.droppedAt, j.gapOwed = time.Now(), true
-	}
-	j.gapOwed = j.gapOwed && noteGap(j.files.dir, j.droppedAt) != nil
-	return nil
-}
-
 func (j *journal) run() {
 	defer close(j.ended)
 	defer j.files.end()
@@ -243,7 +223,7 @@ func (j *journal) run() {
 		if len(lines) == 0 {
 			continue
 		}
-		err := j.write(lines)
+		err := j.files.write(lines)
 		j.mu.Lock()
 		if j.failure = err; err == nil {
 			lines, j.synced = lines[:0], upTo

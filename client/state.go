@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
@@ -29,22 +30,33 @@ const saveStateInterval = time.Second
 // Whichever wrote a file last wrote something true, and a file that is missing or damaged only leaves a client as wise as a new one.
 type stateDir string
 
-// openState fails only for a directory that the config names. A program with no home has always been able to pay.
-func openState(config Config) (stateDir, error) {
-	if config.Stateless {
-		return "", nil
-	} else if config.StateDir != "" {
-		return stateDir(config.StateDir), makeWritable(config.StateDir)
+// openState fails only for a directory that the config names. A program with no home can still ask questions, and send the payments that it keeps itself.
+func (c *Client) openState() error {
+	dir, err := c.config.StateDir, error(nil)
+	if c.config.Stateless {
+		return nil
+	} else if dir != "" {
+		c.state = stateDir(dir)
+		return makeWritable(dir)
 	}
-	dir, err := defaultStateDir(config)
-	if err == nil {
+	if dir, err = defaultStateDir(c.config); err == nil {
 		err = makeWritable(dir)
 	}
-	if err != nil {
-		slog.Warn("the Kestrel client has nowhere to keep its state or a default journal: set Config.StateDir", "error", err)
-		return "", nil
+	if err == nil {
+		c.state = stateDir(dir)
+		return nil
 	}
-	return stateDir(dir), nil
+	slog.Warn("the Kestrel client has nowhere to keep its state: set Config.StateDir", "error", err)
+	c.homeless = err
+	return nil
+}
+
+// checkKept refuses a payment that neither its caller nor a journal would keep, since a restore of the cluster could lose it once it is confirmed.
+func (c *Client) checkKept(byCaller bool) error {
+	if byCaller || c.journal != nil || c.homeless == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nThis program has nowhere to keep one (%v). Name a lasting directory in Config.StateDir, or set Config.Stateless if you store each payment's bytes", ErrJournal, c.homeless)
 }
 
 func defaultStateDir(config Config) (string, error) {

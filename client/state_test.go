@@ -28,14 +28,24 @@ func TestAClientKeepsAJournalByDefault(t *testing.T) {
 	})
 }
 
-func TestAProgramWithNoHomeStillPays(t *testing.T) {
+func TestAProgramWithNoHomeSendsOnlyWhatIsKept(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", "")
 	t.Setenv("HOME", "")
 	memnet.Run(t, func(t *testing.T) {
 		_, config := start(t)
 		config.StateDir = ""
-		if r, err := dial(t, config).Submit(t.Context(), retail); !r.Confirmed() {
-			t.Errorf("got %v, %v", r, err)
+		c, stateless, named := dial(t, config), config, config
+		if r, err := c.Submit(t.Context(), retail); !errors.Is(err, client.ErrJournal) || c.Stats().Copies > 0 {
+			t.Errorf("a payment that nobody keeps got %v, %v", r, err)
+		}
+		if r, err := c.Submit(client.WithKeptPayments(t.Context()), retail); !r.Confirmed() {
+			t.Errorf("a payment that its caller keeps got %v, %v", r, err)
+		}
+		stateless.Stateless, named.Journal = true, t.TempDir()
+		for _, config := range []client.Config{stateless, named} {
+			if r, err := dial(t, config).Submit(t.Context(), retail); !r.Confirmed() {
+				t.Errorf("with the journal %q it got %v, %v", config.Journal, r, err)
+			}
 		}
 	})
 }
@@ -58,25 +68,42 @@ func TestARestartedClientRemembersWhoIsRevoked(t *testing.T) {
 	})
 }
 
-func TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks(t *testing.T) {
+// The default journal cannot be written, as when its disk is full, and is back just afterwards.
+func TestAConfirmationIsClaimedThoughTheDefaultJournalFailed(t *testing.T) {
 	memnet.Run(t, func(t *testing.T) {
 		_, config := start(t)
-		c, dir, began := dial(t, config), filepath.Join(config.StateDir, "journal"), time.Now()
+		c, dir := dial(t, config), filepath.Join(config.StateDir, "journal")
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		os.RemoveAll(dir)
-		for i := range uint16(2) {
-			if r, err := c.Submit(ctx, spend(c.Info(), i)); !r.Confirmed() {
-				t.Fatalf("payment %d got %v, %v", i, r, err)
-			}
-			os.Mkdir(dir, 0o700)
+		r, _ := c.Submit(ctx, spend(c.Info(), 0))
+		os.Mkdir(dir, 0o700)
+		c.Close()
+		if confirmed, unanswered := countClaims(dir); r.Confirmed() && confirmed+unanswered == 0 {
+			t.Error("the payment was reported as confirmed, and no claim has it")
 		}
-		var errs []error
-		for _, err := range client.ReadJournal(dir, began) {
-			errs = append(errs, err)
+	})
+}
+
+func TestADefaultJournalThatFailsStopsOnlyItsOwnPaymentsAndOnlyUntilItIsMended(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		_, config := start(t)
+		c, dir := dial(t, config), filepath.Join(config.StateDir, "journal")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		os.RemoveAll(dir)
+		c.Submit(ctx, spend(c.Info(), 0))
+		if r, err := c.Submit(t.Context(), spend(c.Info(), 1)); !errors.Is(err, client.ErrJournal) {
+			t.Errorf("a new payment got %v, %v", r, err)
 		}
-		if confirmed, _ := countClaims(dir); confirmed != 1 || !errors.Is(errors.Join(errs...), client.ErrJournalLine) {
-			t.Errorf("%d are claimed, with the errors %v", confirmed, errs)
+		if r, err := c.Submit(client.WithKeptPayments(t.Context()), spend(c.Info(), 2)); !r.Confirmed() {
+			t.Errorf("a payment that its caller keeps got %v, %v", r, err)
+		}
+		os.Mkdir(dir, 0o700)
+		time.Sleep(time.Second)
+		r, err := c.Submit(t.Context(), spend(c.Info(), 1))
+		if confirmed, _ := countClaims(dir); !r.Confirmed() || confirmed != 2 {
+			t.Errorf("afterwards it got %v, %v, and %d are claimed", r, err, confirmed)
 		}
 	})
 }

@@ -45,3 +45,7 @@ The commands set both options, since the wallet asks a second site itself, and k
 | **Keep the newest 1 GiB there.** | That is about 18 minutes at that limit, where a backup trails by seconds. Files go only after a confirmation, so an outage removes nothing, and claims from before a removal are marked as partial. |
 
 The wallet's payments stay out of it, since a wallet may be encrypted and a journal is not.
+
+## Since then
+
+2027-01-10. A default journal that cannot be written now stops its payments: see [900](bugs/900-journal-loses-confirmations.md#the-cure).

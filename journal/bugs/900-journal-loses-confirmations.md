@@ -1,6 +1,6 @@
 # 900. The Go client's journal loses confirmed payments
 
-Mended, for a client that has a disk. 2027-01-09. X33 and K9 in the list of 1bac1a95.
+Mended. 2027-01-09. X33 and K9 in the list of 1bac1a95.
 
 ## How it showed
 
@@ -56,6 +56,11 @@ Each confirmation has its bytes again, and all copies are claimed of a payment t
 
 A second reader's report: "Read, and not run. A program whose home disk fills up now gets no confirmations, though it never asked for a journal." That is mended.
 
-## The expected failure
+## The cure
 
-`TestAConfirmationIsClaimedThoughTheDefaultJournalFailed` shows the default journal's gap.
+2027-01-10. The default journal now fails as a named one does: no confirmation is reported, and no new payment sent, until its disk works. A program with no home gets `ErrJournal` for each payment, with what to set.
+It can still dial and ask questions, and send what it keeps itself, so wallets and auditors are unaffected. The code that dropped lines and noted the gap is deleted, with the two tests above that demanded it.
+
+The tests are `TestAConfirmationIsClaimedThoughTheDefaultJournalFailed`, `TestADefaultJournalThatFailsStopsOnlyItsOwnPaymentsAndOnlyUntilItIsMended` and `TestAProgramWithNoHomeSendsOnlyWhatIsKept`.
+
+The default journal is still bounded, and its claims then say which time they lack. A client cannot tell that its home will be thrown away with its container. Both leave a provider that gives too few claims.
