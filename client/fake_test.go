@@ -34,6 +34,9 @@ type fakeSite struct {
 	denies   atomic.Bool  // it refuses the caller's credential
 	vanished atomic.Bool  // its packets are dropped, with no reset
 
+	expected     atomic.Value // the address of an issuer, if any
+	tellsLineage atomic.Bool
+
 	firstBytes [256]atomic.Bool // with which the payments that it was sent began
 }
 
@@ -122,7 +125,9 @@ func (c lossyConn) Write(b []byte) (int, error) {
 }
 
 func (s *fakeSite) Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
+	expected, _ := s.expected.Load().(string)
 	return connect.NewResponse(&api.InfoResponse{
+		ExpectedIssuer:         expected,
 		Network:                network.String(),
 		ProtocolVersion:        s.version.Load(),
 		Issuer:                 money.PublicKey{1}.Owner().String(),

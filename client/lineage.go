@@ -9,6 +9,20 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
+// A lineageState is what the client knows of the issuers.
+type lineageState struct {
+	lineage *money.Lineage
+	toldFor money.Owner // the issuer that was expected when a site last answered
+	unknown bool        // another was expected when none last did
+}
+
+func (c *Client) issuers() (state lineageState) {
+	if stored := c.lineage.Load(); stored != nil {
+		state = *stored
+	}
+	return state
+}
+
 // learnLineage brings [Info.Lineage] up to date, unless no site answers in time. A lineage proves itself, so one site is enough.
 func (c *Client) learnLineage(ctx context.Context) {
 	info := c.Info()
@@ -28,7 +42,13 @@ func (c *Client) learnLineage(ctx context.Context) {
 		}
 		return lineage, lineage.Verify(info.Network, info.Issuer)
 	})
-	if err == nil && longer.Len() > info.Lineage.Len() {
-		c.lineage.Store(longer)
+	state := c.issuers()
+	if err == nil {
+		state.toldFor = info.Successor
+		if longer.Len() > state.lineage.Len() {
+			state.lineage = longer
+		}
 	}
+	state.unknown = state.toldFor != info.Successor
+	c.lineage.Store(&state)
 }

@@ -22,6 +22,8 @@ type Info struct {
 	Issuer, Successor money.Owner
 	// Lineage has the issuers since the first, as far as the validators have told.
 	Lineage *money.Lineage
+	// LineageUnknown says that no site has told the lineage since Successor was expected. Any address may then be a former issuer's.
+	LineageUnknown bool
 	// Format is the newest that the cluster takes.
 	Format money.Format
 	// KeyVersion is the one to give new outputs. It rises when the operator replaces a stolen key, so call [Client.Info] for each payment.
@@ -65,7 +67,8 @@ func (i Info) Expiry() int64 {
 func (c *Client) Info() Info {
 	info, offset := *c.info.Load(), c.offset()
 	info.ClockOffset, info.client, info.offsetThen = offset, c, offset
-	info.ClockLead, info.Lineage = time.Duration(c.leads.agreed.Load()), c.lineage.Load()
+	issuers := c.issuers()
+	info.ClockLead, info.Lineage, info.LineageUnknown = time.Duration(c.leads.agreed.Load()), issuers.lineage, issuers.unknown
 	return info
 }
 

@@ -100,6 +100,11 @@ func (l *Lineage) Names(owner Owner) bool {
 	return false
 }
 
+// LeadsTo reports whether the last of the successions made an owner the issuer.
+func (l *Lineage) LeadsTo(owner Owner) bool {
+	return l.Len() > 0 && (&Lineage{l.steps[l.Len()-1:]}).Names(owner)
+}
+
 // Extends reports whether the lineage begins with all of another's successions.
 func (l *Lineage) Extends(other *Lineage) bool {
 	n := other.Len()

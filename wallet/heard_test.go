@@ -49,6 +49,36 @@ func TestAFormerIssuerIsNotPaidWhileTheClusterCannotTellTheLineage(t *testing.T)
 	wantError(t, errorOf(bank.image(t).Pay(ctx, l, heir.Owner(), 1)), "issuer's signing keys")
 }
 
+// A ledgerWithNoLineage names only the first issuer and the expected one, as validators of 1bac1a95 do.
+type ledgerWithNoLineage struct{ *upgraded }
+
+func (l ledgerWithNoLineage) Info() client.Info {
+	info := l.upgraded.Info()
+	info.LineageUnknown = true
+	return info
+}
+
+func TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage(t *testing.T) {
+	l, ctx, heir := newUpgraded(), t.Context(), money.GenerateKey()
+	treasury, bank, untold := create(t), create(t), ledgerWithNoLineage{l}
+	bank.receiveAll(t, l.ledger, l.give(bank.Address(), 1, 100))
+	l.successor = heir.Owner()
+	succession := signed(must(treasury.PrepareSuccession(ctx, l, heir.Owner(), 0)))
+	check(succession.Sign(heir))
+	p := must(treasury.Submit(ctx, l, succession))
+	l.successor = money.GenerateKey().Owner()
+	wantError(t, errorOf(bank.Pay(ctx, untold, heir.Owner(), 1)), "former issuers")
+	wantError(t, errorOf(bank.Reserve(ctx, untold, heir.Owner(), 1, time.Now().Add(time.Hour))), "former issuers")
+	wantError(t, errorOf(bank.PayList(ctx, untold, []wallet.Payee{{To: heir.Owner(), Amount: 1}}, wages)), "former issuers")
+	wantSpendable(t, bank, 100)
+
+	left, _ := p.Leaves(p.ID())
+	must(bank.Pay(ctx, ledgerWithLineage{l, left.Lineage}, stranger, 1))
+	wantError(t, errorOf(bank.Pay(ctx, untold, stranger, 1)), "former issuers")
+	l.successor = heir.Owner() // to whom the saved lineage leads
+	must(bank.Pay(ctx, untold, stranger, 1))
+}
+
 func TestAFastClockLeavesNoTraceInTheBooksOrTheDoubts(t *testing.T) {
 	const fast = 40 * 24 * time.Hour
 	l, ctx := newLedger(), t.Context()

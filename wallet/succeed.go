@@ -100,13 +100,19 @@ func checkExpected(o *Order, info client.Info) error {
 	return nil
 }
 
+var errLineageUnknown = passing(errors.New("the issuer has changed or is about to, and no validator has told the wallet the former issuers' addresses, at which money would be lost: try again, and if this lasts, ask the operator to upgrade the validators"))
+
 // checkNotSuccessor is the part of [checkPayable] that only the cluster can tell. It refuses every issuer since the first, and the one that is expected.
+// A former issuer's address is like any other, so it refuses all until the cluster has told the lineage, or the store has one that leads to the expected issuer.
 func (s *Store) checkNotSuccessor(payees []Payee, info client.Info) error {
 	lineage := s.heard.Load().with(info).Lineage
 	for _, p := range payees {
 		if p.To == info.Successor || lineage.Names(p.To) {
 			return invalid(fmt.Errorf("%s: %w", p.To, checkPayable(p.To, p.To)))
 		}
+	}
+	if len(payees) > 0 && info.LineageUnknown && !lineage.LeadsTo(info.Successor) {
+		return errLineageUnknown
 	}
 	return nil
 }

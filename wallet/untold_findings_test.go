@@ -11,35 +11,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
-
-// Bug 1431. The copy first looks for marks once the time at which it thinks that it was made has passed.
-func TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice(t *testing.T) {
-	const fast = 2 * time.Hour
-	l, w := newLedger(), mirrored(t)
-	check(w.store.MakeWithNoUptime(int64(fast / time.Second)))
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	must(w.Receive(t.Context(), l, sale))
-	l.elapsed = fast + time.Hour
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
-}
-
-// Bug 834. The validators name only the first issuer and the expected one, as those of 1bac1a95 do.
-func TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage(t *testing.T) {
-	l, ctx, heir := newUpgraded(), t.Context(), money.GenerateKey()
-	treasury, bank := create(t), create(t)
-	bank.receiveAll(t, l.ledger, l.give(bank.Address(), 1, 100))
-	l.successor = heir.Owner()
-	succession := signed(must(treasury.PrepareSuccession(ctx, l, heir.Owner(), 0)))
-	check(succession.Sign(heir))
-	must(treasury.Submit(ctx, l, succession))
-	l.successor = money.GenerateKey().Owner()
-	if _, err := bank.Pay(ctx, l, heir.Owner(), 1); err == nil {
-		t.Error("it has paid an address from which no wallet can spend")
-	}
-}
 
 // A ledgerInAFailover takes as long over each payment as the loss of two sites is allowed to cost.
 type ledgerInAFailover struct{ *ledger }

@@ -1,6 +1,6 @@
 # 834. A payment to a former issuer is confirmed, and no wallet can spend it
 
-Mended in part. 2027-01-09. K24, found by [the attack on the formats](../format-attack.md).
+Mended, for the wallet. 2027-01-09. K24, found by [the attack on the formats](../format-attack.md).
 
 ## How it showed
 
@@ -36,6 +36,12 @@ After three successions, a second tester's 18 payments, reservations and lists t
 A store now saves the longest lineage that it has been told, so an outage does not make it forget (`TestAFormerIssuerIsNotPaidWhileTheClusterCannotTellTheLineage`).
 One that was never told has only the address, which is like any other.
 
-## The expected failure
+## The cure
 
-`TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage`.
+2027-01-10. Once an issuer is expected, the wallet makes no new payment, reservation, list or mint until it knows the lineage: a site has told its client since then, or the store has one that leads to that issuer.
+A validator that has not heard from every coordinator says so, where it gave what it had as if that were all.
+
+A cluster that has never expected another issuer pays nothing for this. Otherwise a wallet that starts while a coordinator is away may have to try again, and one whose validators are all of 1bac1a95 waits for the first to be upgraded.
+A running client goes on paying during its one call after a new issuer is expected, since it knows of all issuers but the last minute's.
+
+The tests are `TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage`, `TestTheLineageIsUnknownUntilASiteHasToldItSinceTheIssuerWasExpected` and `TestALineageThatTheCoordinatorsHaveNotToldIsNotCalledEmpty`.

@@ -91,35 +91,41 @@ func firstThatFit(all []money.Authority) *api.AuthoritiesResponse {
 
 // A knownLineage is the longest that the coordinators have shown. Providers are answered from it, so that their calls cost those nothing.
 type knownLineage struct {
-	mu          sync.Mutex
-	successions int
-	text        string
-	mapVersion  uint64
-	until       time.Time
+	mu         sync.Mutex
+	lineage    *money.Lineage
+	text       string
+	mapVersion uint64
+	complete   bool // since that version, every coordinator has answered
+	until      time.Time
 }
 
 func (s providerService) Lineage(ctx context.Context, r *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
 	known := &s.lineage
 	known.mu.Lock()
 	defer known.mu.Unlock()
-	if version := s.config.Cluster.Map().Version; version != known.mapVersion || time.Now().After(known.until) {
+	m := s.config.Cluster.Map()
+	if m.Version != known.mapVersion || time.Now().After(known.until) {
 		all, whole, err := s.pollAuthorities(context.WithoutCancel(ctx))
 		if err != nil {
 			return nil, err
 		}
+		known.complete = whole || known.complete && m.Version == known.mapVersion
 		slices.SortFunc(all, func(a, b money.Authority) int { return cmp.Compare(b.Lineage.Len(), a.Lineage.Len()) })
 		for _, a := range all {
-			if a.Lineage.Len() > known.successions && a.Lineage.Verify(s.network, s.issuer) == nil {
+			if a.Lineage.Len() > known.lineage.Len() && a.Lineage.Verify(s.network, s.issuer) == nil {
 				text, _ := a.Lineage.MarshalText()
-				known.successions, known.text = a.Lineage.Len(), string(text)
+				known.lineage, known.text = a.Lineage, string(text)
 			}
 		}
-		if known.mapVersion, known.until = version, time.Now().Add(lineageLife); !whole {
+		if known.mapVersion, known.until = m.Version, time.Now().Add(lineageLife); !whole {
 			known.until = time.Now().Add(timing.GiveUp)
 		}
 	}
+	if !known.complete && !known.lineage.LeadsTo(m.Topology.Issuer) { // a wallet would take a part of it for the whole
+		return nil, refusal(connect.CodeUnavailable, "too few of the coordinators' replicas have answered: try again")
+	}
 	response := new(api.LineageResponse)
-	if uint32(known.successions) > r.Msg.KnownSuccessions {
+	if uint32(known.lineage.Len()) > r.Msg.KnownSuccessions {
 		response.Lineage = known.text
 	}
 	return connect.NewResponse(response), nil

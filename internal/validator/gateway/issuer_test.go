@@ -74,3 +74,18 @@ func TestAForgedLineageIsNotPassedOnAndCallsForItShareOnePoll(t *testing.T) {
 		t.Errorf("five calls made %d polls", polls)
 	}
 }
+
+// silentReplicas answer no poll.
+type silentReplicas struct{ eagerReplicas }
+
+func (*silentReplicas) Poll(uint16, protocol.Polled, func(protocol.Node, protocol.Polled)) func() {
+	return func() {}
+}
+
+func TestALineageThatTheCoordinatorsHaveNotToldIsNotCalledEmpty(t *testing.T) {
+	r := newRig(t).at(release.Stamps)
+	r.config.Replicas = new(silentReplicas)
+	if response, err := r.provider().Lineage(t.Context(), connect.NewRequest(new(api.LineageRequest))); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("got %v, %v", response, err)
+	}
+}
