@@ -27,16 +27,6 @@ func TestAnotherPaymentLeavesAListItsMoney(t *testing.T) {
 	}
 }
 
-// TestAProgramsEditedCopyOfAnUnfinishedListIsRefused makes the same calls for another list, which must be paid.
-func TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain(t *testing.T) {
-	l, ctx, w := newLedger(), t.Context(), create(t)
-	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
-	l.after = away
-	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
-	l.after = nil
-	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("edited"))), wallet.ErrConflict)
-}
-
 // Bug 1821. The program means both lists, but is slow to repeat the first. So far it makes the same calls as one that has corrected a list.
 func TestASecondListToTheSamePayeesIsPaidThoughTheFirstIsRepeatedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 // A list's key keeps that list from paying a line twice. This file keeps two lists from doing so. A new key is the payer's word that
 // a list is new, but only once the earlier one is finished: until then the second may well be a second try at the first. So
 //
-//   - a new list is refused if an unfinished one has paid any of its lines;
+//   - a new list is refused if an unfinished one has paid any of its lines, or any of its addresses while its payer has had no outcome;
 //   - an unfinished list pays no more once another, which was under way at the same time, has paid any of the lines that it has left;
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
-// A program may well have several lists under way that share a line. So for one that comes from no file, the first two rules count only lists that have
-// over half of the shorter one's lines, or of those lines' addresses, in common. Unless the two are identical, it first waits for the other (listturns.go).
+// A list is unfinished until its payer has been told the outcome. That the wallet has paid it all by itself shows the payer nothing.
+// A program may well have several lists under way that share a payee. So one that comes from no file first waits for the other, unless the two are identical (listturns.go).
 
 // lists is the row of listsTable.
 type lists struct {
@@ -26,8 +26,8 @@ type lists struct {
 	Open []string `json:"open"`
 	// Inherited has the keys of an earlier release's lists that have been put in Open. Such a release may add more whenever it has the store.
 	Inherited []string `json:"inherited,omitempty"`
-	// Waits outlast their calls, or the repeat of a list that was cut short as it waited would find the other finished, and pass for new.
-	Waits []listWait `json:"waits,omitempty"`
+	// Untold has the keys in Open whose lists are unfinished even if all their lines are paid. Earlier releases did not note that.
+	Untold []string `json:"untold,omitempty"`
 }
 
 func (a account) lists() (l lists) {
@@ -46,20 +46,29 @@ func (a account) lists() (l lists) {
 	return l
 }
 
-func (a account) setListOpen(key string, open bool) {
-	if l := a.lists(); slices.Contains(l.Open, key) != open {
-		if l.Open = slices.DeleteFunc(l.Open, func(k string) bool { return k == key }); open {
-			l.Open = append(l.Open, key)
-		}
+func (a account) reopenList(key string) {
+	if l := a.lists(); !slices.Contains(l.Open, key) {
+		l.Open = append(l.Open, key)
 		save(a.tx, a.key(listsTable), l)
 	}
+}
+
+// finishList reports whether the list was unfinished.
+func (a account) finishList(key string) bool {
+	l, is := a.lists(), func(other string) bool { return other == key }
+	if !slices.Contains(l.Open, key) {
+		return false
+	}
+	l.Open, l.Untold = slices.DeleteFunc(l.Open, is), slices.DeleteFunc(l.Untold, is)
+	save(a.tx, a.key(listsTable), l)
+	return true
 }
 
 // addList returns the number of a new list, and the others that are unfinished.
 func (a account) addList(key string) (number uint64, beside []string) {
 	l := a.lists()
-	number, beside = l.Begun+1, slices.DeleteFunc(l.Open, a.isListPaid)
-	save(a.tx, a.key(listsTable), lists{number, append(beside, key), l.Inherited, l.Waits})
+	number, beside = l.Begun+1, a.unfinishedLists()
+	save(a.tx, a.key(listsTable), lists{number, append(beside, key), l.Inherited, append(l.Untold, key)})
 	return number, beside
 }
 
@@ -83,7 +92,10 @@ func (a account) listKeys() (keys []string) {
 	return slices.Compact(keys)
 }
 
-func (a account) unfinishedLists() []string { return slices.DeleteFunc(a.lists().Open, a.isListPaid) }
+func (a account) unfinishedLists() []string {
+	l := a.lists()
+	return slices.DeleteFunc(l.Open, func(key string) bool { return !slices.Contains(l.Untold, key) && a.isListPaid(key) })
+}
 
 func (a account) isListPaid(key string) bool {
 	var confirmed uint64
@@ -146,53 +158,50 @@ func (r *listRun) mayWaitFor(a account, key string) bool {
 	if !begun || use.Terms == r.key.Terms || r.isFromFile() || r.options.giveUp || !r.key.isNew(a) {
 		return false
 	}
-	payments := a.paymentsOfList(key)
-	return len(payments) == 0 || r.resembles(payments)
+	return r.mayRepeat(a, key) || len(a.paymentsOfList(key)) == 0
 }
 
-// suspects returns those of some lists at which this one may be another try.
-func (r *listRun) suspects(a account, keys []string) []string {
-	if r.isFromFile() {
-		return keys
+// mayRepeat reports whether this list may be an edited copy of another that has made a payment. Any amount or reference may have been
+// corrected. So while the other's payer cannot know what is paid, one address in common is enough.
+func (r *listRun) mayRepeat(a account, key string) bool {
+	if !slices.Contains(a.lists().Untold, key) {
+		_, shared := a.firstToShare([]string{key}, r.batches)
+		return shared > 0
 	}
-	return slices.DeleteFunc(keys, func(key string) bool {
-		use, _ := a.keyRow(key)
-		return use.Terms != r.key.Terms && (r.early || !r.resembles(a.paymentsOfList(key)))
+	paid := map[money.Owner]bool{}
+	for _, s := range a.paymentsOfList(key) {
+		for _, payee := range payeesOf(s) {
+			paid[payee.To] = paid[payee.To] || s.mayHavePaid()
+		}
+	}
+	return slices.ContainsFunc(r.batches, func(b *batch) bool {
+		return slices.ContainsFunc(b.payees, func(p Payee) bool { return paid[p.To] })
 	})
 }
 
-// resembles reports whether this list and another's payments have most of their lines in common, or most of their addresses,
-// as when the amounts or the references have been corrected. The store has no other lines of that list.
-func (r *listRun) resembles(payments []saved) bool {
-	ours := slices.Concat(mapAll(r.batches, func(b *batch) []Payee { return b.payees })...)
-	theirs := slices.Concat(mapAll(payments, payeesOf)...)
-	lines, addresses := map[Payee]int{}, map[money.Owner]bool{}
-	for _, payee := range theirs {
-		lines[payee]++
-		addresses[payee.To] = true
-	}
-	var sharedLines, sharedAddresses int
-	for _, payee := range ours {
-		if lines[payee] > 0 {
-			lines[payee]--
-			sharedLines++
-		}
-		if addresses[payee.To] {
-			delete(addresses, payee.To)
-			sharedAddresses++
-		}
-	}
-	return 2*max(sharedLines, sharedAddresses) > min(len(theirs), len(ours))
+// refusedAtOnceBy returns those of some lists for which this one does not wait.
+func (r *listRun) refusedAtOnceBy(a account, keys []string) []string {
+	return slices.DeleteFunc(keys, func(key string) bool {
+		use, _ := a.keyRow(key)
+		return r.early && !r.isFromFile() && use.Terms != r.key.Terms
+	})
 }
 
 var errUnfinishedList = errors.New("the unfinished list")
 
 // checkListIsNew is for a list whose key has no row.
 func (r *listRun) checkListIsNew(a account) error {
-	if other, shared := a.firstToShare(r.suspects(a, a.unfinishedLists()), r.batches); other != "" {
-		return fmt.Errorf("%w: %d of these lines are paid or pending in %w %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up", ErrConflict, shared, errUnfinishedList, other)
+	for _, other := range r.refusedAtOnceBy(a, a.unfinishedLists()) {
+		if !r.mayRepeat(a, other) {
+			continue
+		}
+		what := "some of these payees"
+		if _, shared := a.firstToShare([]string{other}, r.batches); shared > 0 {
+			what = fmt.Sprint(shared, " of these lines")
+		}
+		return fmt.Errorf("%w: %s are paid or pending in %w %q: run that again as it was, and then pay only what is still owed. To leave the rest of it unpaid, run it with --give-up, or give that and its key alone", ErrConflict, what, errUnfinishedList, other)
 	}
-	if other, shared := a.firstToShare(r.suspects(a, slices.Clone(r.ahead)), r.batches); other != "" {
+	if other, shared := a.firstToShare(r.refusedAtOnceBy(a, slices.Clone(r.ahead)), r.batches); other != "" {
 		return fmt.Errorf("%w: %d of these lines have been paid in the list %q, which was under way when this one came: if both are meant, repeat this one", ErrConflict, shared, other)
 	}
 	if !r.key.namesContents() {
@@ -225,10 +234,6 @@ func errBegunUnder(key string) error {
 // checkNotTakenOver is for the batches that a list has left unpaid.
 func (r *listRun) checkNotTakenOver(a account, own keyUse, unpaid []*batch) error {
 	others := append(a.listsAfter(own), own.Beside...)
-	// One that a restore has ended is never finished otherwise.
-	if !slices.ContainsFunc(a.paymentsOfList(r.key.Name), saved.lost) {
-		others = r.suspects(a, others)
-	}
 	other, shared := a.firstToShare(others, unpaid)
 	if other == "" {
 		return nil

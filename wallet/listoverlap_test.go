@@ -48,9 +48,60 @@ func TestAProgramsEditedCopyOfAnUnfinishedListIsRefused(t *testing.T) {
 	for _, edited := range [][]wallet.Payee{linesOf(1, 2, 3, 5), linesOf(1, 2, 3, 4, 5, 6, 7, 8, 9), linesOf(2)} {
 		wantError(t, errorOf(w.PayList(ctx, l, edited, wallet.WithKey(wallet.ListDigest(edited)))), "unfinished list")
 	}
-	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
 	must(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages))
+	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
 	wantSpendable(t, w, 178)
+}
+
+func TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	l.after = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
+	l.after = nil
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("edited"))), wallet.ErrConflict)
+}
+
+func TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wages)), wallet.ErrPending)
+		l.after = nil
+		check(w.Resume(ctx, l))
+		check(w.store.Close())
+		w = open(t, w.path)
+		for _, list := range [][]wallet.Payee{linesOf(1, 2), linesOf(1, 3)} {
+			wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("again"))), "unfinished list")
+		}
+		must(w.PayList(ctx, l, linesOf(1, 2), wages))
+		must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("next month")))
+		wantSpendable(t, w, 94)
+	})
+}
+
+func TestAnUnfinishedListIsKnownThoughEveryLineIsEditedUntilItIsGivenUpByItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), create(t)
+		w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+		edited := func() error {
+			return errorOf(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 7, Reference: "May"}}, wallet.WithKey("again")))
+		}
+		giveUp := func(key wallet.PayOption) error { return errorOf(w.PayList(ctx, l, nil, key, wallet.GiveUp())) }
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wages)), wallet.ErrPending)
+		l.after = nil
+		wantError(t, edited(), "unfinished list")
+		must(w.PayList(ctx, l, []wallet.Payee{{To: money.GenerateKey().Owner(), Amount: 1}}, wallet.WithKey("another payee")))
+		wantError(t, giveUp(wallet.WithKey("unknown")), "no list has been begun")
+		wantErrorIs(t, giveUp(wages), wallet.ErrPending)
+		check(w.Resume(ctx, l))
+		wantError(t, edited(), "unfinished list")
+		check(giveUp(wages))
+		check(edited())
+		wantSpendable(t, w, 189)
+	})
 }
 
 // A watchedLedger calls a function whenever the wallet looks at its terms.

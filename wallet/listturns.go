@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A program's list that resembles an unfinished one is either a corrected copy, or another list to the same payees. Only the
+// A program's list that shares a payee with an unfinished one is either a corrected copy, or another list to the same payees. Only the
 // program knows which, and it shows that by what it does with the first: it abandons a list that it has corrected, and sees
 // through one that it means. So the second waits while the first has a call, or may be about to have another. It is paid
 // if such a call tells its caller that every line is paid. That the wallet has finished the first by itself shows nothing.
@@ -93,64 +93,12 @@ func (s *Store) NoteListPutOff() { s.listPutOffAt.Store(new(time.Now())) }
 
 var errListPutOff = passing(errors.New("this list waits for an unfinished one, whose repeat the service may have had no room for: try again"))
 
-// A listWait says that a list has had to wait for one that has paid some of its lines, and has yet to be paid or refused.
-type listWait struct {
-	Key string `json:"key"`
-	For string `json:"for"`
-}
-
-func (a account) listWaits() []listWait {
-	var l lists
-	load(a.tx, a.key(listsTable), &l)
-	return l.Waits
-}
-
-func (a account) listsAwaitedBy(key string) (others []string) {
-	for _, wait := range a.listWaits() {
-		if wait.Key == key {
-			others = append(others, wait.For)
-		}
-	}
-	return others
-}
-
-// saveListWaits is for a list that is about to wait for some others.
-func (w *Wallet) saveListWaits(r *listRun, others func(account) []string) error {
-	err := w.update(func(a account) error {
-		var waits []listWait
-		for _, key := range others(a) {
-			wait := listWait{r.key.Name, key}
-			if !r.mayWaitFor(a, key) || slices.Contains(a.listWaits(), wait) {
-				continue
-			} else if _, shared := a.firstToShare([]string{key}, r.batches); shared > 0 {
-				waits = append(waits, wait)
-			}
-		}
-		if len(waits) == 0 {
-			return errDryRun
-		}
-		l := a.lists()
-		l.Waits = append(l.Waits, waits...)
-		save(a.tx, a.key(listsTable), l)
-		return nil
-	})
-	if err == errDryRun {
-		return nil
-	}
-	return err
-}
-
-// endListWaits is for a call that has had its turn, and is about to answer. If the answer is that the list is paid, no other waits for it any more.
-// If it fails, a list is refused once more, so the answer stands.
-func (w *Wallet) endListWaits(key string, toldPaid bool) {
-	ended := func(wait listWait) bool { return wait.Key == key || toldPaid && wait.For == key }
+// finishList is for a call that is about to answer that every line is paid. If it fails, the list stays unfinished until it is repeated, so the answer stands.
+func (w *Wallet) finishList(key string) {
 	_ = w.update(func(a account) error {
-		if !slices.ContainsFunc(a.listWaits(), ended) {
+		if !a.finishList(key) {
 			return errDryRun
 		}
-		l := a.lists()
-		l.Waits = slices.DeleteFunc(l.Waits, ended)
-		save(a.tx, a.key(listsTable), l)
 		return nil
 	})
 }
@@ -168,9 +116,6 @@ func (a account) listCannotStart(key string) bool {
 
 // awaitListTurn takes the turn, but passes it on while the list waits for another. It brings run.ahead up to date.
 func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun) error {
-	if err := w.saveListWaits(run, account.unfinishedLists); err != nil {
-		return err
-	}
 	for q := call.queue; ; {
 		if err := q.turn.Acquire(ctx, 1); err != nil {
 			return err
@@ -185,7 +130,7 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 				mayWait := run.mayWaitFor(a, key)
 				if mayWait && !met[key] && !a.listCannotStart(key) {
 					wait = max(wait, q.untilAbandoned(key))
-					if isWithin(listRepeatTime, w.store.listPutOffAt.Load()) && slices.Contains(a.listsAwaitedBy(call.key), key) {
+					if isWithin(listRepeatTime, w.store.listPutOffAt.Load()) && run.mayRepeat(a, key) {
 						mayBePutOff = true
 					}
 				}
@@ -196,11 +141,8 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 		if err != nil || wait <= 0 && !mayBePutOff {
 			return err
 		}
-		err = w.saveListWaits(run, func(account) []string { return run.ahead })
 		call.hasTurn = false
-		if q.turn.Release(1); err != nil {
-			return err
-		} else if wait <= 0 {
+		if q.turn.Release(1); wait <= 0 {
 			return errListPutOff
 		}
 		select {

@@ -148,8 +148,11 @@ func TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated(t *testing.T) {
 					w = open(t, w.path)
 				}
 				if !seenThrough {
-					wantError(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), second)), "if both are meant, repeat this one")
+					for range 2 {
+						wantError(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), second)), "unfinished list")
+					}
 					wantSpendable(t, w, 94)
+					must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
 				}
 				must(w.PayList(ctx, l, linesOf(1, 2, 4), second))
 				wantSpendable(t, w, 87)

@@ -53,6 +53,7 @@ func DryRun() PayOption { return func(o *payOptions) { o.dryRun = true } }
 
 // GiveUp makes [Wallet.PayList] end an unfinished list, so that it holds up no other. It begins no
 // payment, then or later, and gives [ErrConflict] with its results if any line is unpaid.
+// A caller that no longer has the list's lines gives none, and gets no results: the statement shows what was paid.
 func GiveUp() PayOption { return func(o *payOptions) { o.giveUp = true } }
 
 // WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat, and no list can have it as its key afterwards.
@@ -214,9 +215,12 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // pays the lines that have no payment or a rejected one. Once the list has begun, every error is [ErrPending] or [ErrMaybePaid],
 // until a restore of the cluster has lost some of its lines, or another list has paid some that it had left. Then it pays no more.
 //
-// A new list gives [ErrConflict] if a list with mostly the same lines is partly paid under another key. With [AlsoKnownAs] or [ContentsKey], one line in common is enough.
-// Without those, a list that differs from the other first waits for it, and is paid if a call under the other's key succeeds meanwhile.
+// A list is unfinished until a call has returned its outcome. A new list gives [ErrConflict] if an unfinished one has paid any of its payees.
+// Without [AlsoKnownAs] or [ContentsKey], a list that differs from the other first waits for it, and is paid if a call under the other's key succeeds meanwhile.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) (_ []PayeeResult, err error) {
+	if o := gatherOptions(options); o.giveUp && !o.dryRun && len(payees) == 0 {
+		return nil, w.giveUpByKey(ctx, c, options)
+	}
 	total, err := w.checkPayees(payees, MaxPayees)
 	if err != nil {
 		return nil, err
@@ -244,17 +248,16 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	if !o.dryRun {
 		call := w.joinListQueue(key.Name)
 		defer func() {
-			answered := call.hasTurn && ctx.Err() == nil && !errors.Is(err, ErrMaybePaid)
-			toldPaid := answered && err == nil && !o.giveUp
-			if answered {
-				w.endListWaits(key.Name, toldPaid)
+			toldPaid := call.hasTurn && ctx.Err() == nil && err == nil
+			if toldPaid {
+				w.finishList(key.Name)
 			}
-			call.leave(toldPaid)
+			call.leave(toldPaid && !o.giveUp)
 		}()
 		if !o.giveUp { // by its turn, a list at which it is a second try will be finished
 			early := listRun{key: key, options: o, batches: run.batches, results: make([]PayeeResult, len(payees)), early: true}
 			if err := w.update(func(a account) error {
-				run.ahead = append(a.unfinishedLists(), a.listsAwaitedBy(key.Name)...)
+				run.ahead = a.unfinishedLists()
 				return cmp.Or(early.begin(a, c), errDryRun)
 			}); errors.Is(err, errUnfinishedList) {
 				return early.results, err
@@ -374,9 +377,7 @@ func (r *listRun) begin(a account, c Cluster) error {
 	}
 	if r.options.giveUp && !use.GivenUp {
 		use.GivenUp = true
-		row := use
-		row.Terms.Reference = givenUpReference
-		save(a.tx, a.key(keyTable, []byte(r.key.Name)), row)
+		a.giveUpList(r.key.Name, use)
 	}
 	if used {
 		r.doubted = a.history(c.Info()).mayLackSince(use.Began)
@@ -437,7 +438,7 @@ func (r *listRun) checkMayGoOn(a account, c Cluster, use keyUse, unpaid []*batch
 		}
 	}
 	if !slices.ContainsFunc(a.paymentsOfList(r.key.Name), saved.pending) {
-		a.setListOpen(r.key.Name, false)
+		a.finishList(r.key.Name)
 	}
 	return refusal
 }

@@ -353,7 +353,7 @@ func (a account) undo(m madePayment, unspent, gone map[money.Coin]bool, own mone
 	a.setPayment(s)
 	a.tx.Set(a.orderKey(s.Ref.Digest), nil)
 	if list := listOfBatch(s.For); list != "" {
-		a.setListOpen(list, true)
+		a.reopenList(list)
 	}
 	for _, coin := range a.unclaimed(s, m.payment.Inputs) {
 		switch _, requested := a.request(coin.Owner); {

@@ -1924,6 +1924,7 @@ type PayListRequest struct {
 	// A name that many lists may have, such as that of their file. No other list can have it as its alias afterwards.
 	KnownAs string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	// End an unfinished list. This call and all later ones begin no payment for it, and give already_exists if a line is unpaid.
+	// If you no longer have the payees, give none.
 	GiveUp        bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -70,6 +70,7 @@ func (d *runningDemo) payAList() {
 	bonus := strings.Replace(pay, "list.csv", "bonus.csv", 1)
 	d.expect(bonus+" --idempotency-key bonus", "paid", 2.0)
 	d.refuse(bonus, `under the key "bonus"`)
+	d.expect("wallet pay-list --give-up --idempotency-key bonus --wallet @alice.wallet", "given_up", "bonus")
 	d.write("bonus.csv", strings.NewReplacer(";5;", ";1;", ";6;", ";2;").Replace(list))
 	d.refuse(bonus, "nothing more was paid")
 	d.write("new\u00a0name.csv", strings.Replace(list, ";5;", ";9;", 1))

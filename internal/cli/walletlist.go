@@ -74,12 +74,13 @@ func addListFormat(cmd *cobra.Command) func(path string) (paylist.List, error) {
 }
 
 func payListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "pay-list FILE", Short: "Pay each line of a list once, and write its outcome and receipt", Args: takes(1)}
+	cmd := &cobra.Command{Use: "pay-list FILE", Short: "Pay each line of a list once, and write its outcome and receipt"}
 	cmd.Long = cmd.Short + ".\n\n" + listHelp + `
 
 After any failure, run it again: it pays only the lines that are unpaid. Without a
 key, a list is known by its contents, and is refused if another has had its file's name
-or paid any of its lines. So give a key to pay the same lines again, such as next month.`
+or paid any of its lines. So give a key to pay the same lines again, such as next month.
+To give up a list whose file is lost, give --give-up and its key, and no FILE.`
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
@@ -87,13 +88,28 @@ or paid any of its lines. So give a key to pay the same lines again, such as nex
 	giveUp := cmd.Flags().Bool("give-up", false, "pay no more of an unfinished list, now or later, so that it holds up no other")
 	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")
 	var list paylist.List
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) == 0 && *giveUp && !*dryRun && cmd.Flags().Changed(keyFlag) {
+			return nil
+		}
+		return takes(1)(cmd, args)
+	}
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		if len(args) == 0 {
+			return nil
+		}
 		*outPath = cmp.Or(*outPath, args[0]+".paid.csv")
 		list, err = readList(args[0])
 		return err
 	}
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, key := paying.begin(), *paying.key
+		if len(args) == 0 {
+			if _, err := p.wallet.PayList(ctx, p.cluster, nil, append(options, wallet.GiveUp())...); err != nil {
+				return err
+			}
+			return p.out.print(map[string]any{"given_up": key}, "The list %q pays no more. The statement shows what it has paid.", key)
+		}
 		if contents := wallet.ContentsKey(list.Payees); cmd.Flags().Changed(keyFlag) {
 			options = append(options, wallet.WithAlias(contents), wallet.AlsoKnownAs(aliasOfFile(args[0]))) // or a repeat that forgets the key would pay it all again
 		} else {

@@ -1,6 +1,6 @@
 # 1004. A program's edited copy of an unfinished list pays again
 
-Mended in part. 2027-01-09. It was left by the fix of [802](802-two-lists-pay-one-line.md).
+Mended. 2027-01-09. It was left by the fix of [802](802-two-lists-pay-one-line.md).
 
 ## How it showed
 
@@ -30,4 +30,21 @@ On real processes, a program's copy with one line of ten corrected was refused. 
 ## A second fix
 
 Lists are also compared if they have most of their addresses in common, as when the amounts were corrected (`TestAnUnfinishedListIsKnownThoughMostOfItsAmountsAreCorrected`).
-What is left has no fix. `TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain`, which fails, makes the same calls as a program that pays another list with one line in common, and a new key is documented to pay that.
+
+## The cure
+
+2027-01-10. There were three ways left: a copy that shared half or less, a copy in which every line was corrected, and any copy of a list that the wallet had meanwhile finished by itself. A service does that within seconds of a call that times out.
+
+One rule ends them. A list is unfinished until a call has told its payer the outcome, and until then no new list may pay an address that it has paid.
+A program's list still [waits for the other](1821-second-list-is-refused.md) before it is refused, so lists that meet by chance are both paid. The measure of resemblance is deleted, and so are the saved waits of [2100](2100-wait-ends-with-its-call.md), since the first list now stays unfinished.
+A payer that has lost a list could never pay those addresses again, so a list can be given up by its key alone.
+
+| option | why not |
+|---|---|
+| A key for each line. | Every released caller would be refused, and files have no such column. A program that makes a new key for an edited list is likely to make new ones for its lines too. |
+| One line in common, and not one address. | A list whose references were all corrected would be paid again. |
+
+It costs one more commit for each list. A copy of a list whose success the wallet has reported is still the same input as next month's, even if that reply was lost.
+A list that an earlier release began is compared by its lines, and only while some are unpaid, since the store does not say what its payer was told.
+
+The tests are `TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain`, `TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey` and `TestAnUnfinishedListIsKnownThoughEveryLineIsEditedUntilItIsGivenUpByItsKey`.
