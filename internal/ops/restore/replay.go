@@ -29,6 +29,8 @@ type Log struct {
 	Stored   iter.Seq2[storage.Entry, error]
 	Length   uint64
 	StoredAt time.Time
+	// OneClock says that nothing shows whether the clock behind StoredAt was right.
+	OneClock bool
 	Tail
 }
 
@@ -113,7 +115,9 @@ func (w *Ledger) replayHome(ctx context.Context, h *home, out chan<- homeNews) (
 		}
 	}
 	noteLead()
+	h.end.owners = backup.Owners{}
 	if err := w.play(h.log, f, &f.Doubts, func(stored bool) error {
+		h.end.owners.Follow(h.log.Group, replay, w.Audit)
 		news := homeNews{batches: f.TakeFinished(), time: f.LogTime(), handovers: f.Handovers()}
 		if news.time != h.end.time {
 			if h.end.time, news.settled = news.time, f.SettledBefore(); stored {
