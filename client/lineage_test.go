@@ -22,7 +22,9 @@ func (s *fakeSite) Lineage(context.Context, *connect.Request[api.LineageRequest]
 
 func TestTheLineageIsUnknownUntilASiteHasToldItSinceTheIssuerWasExpected(t *testing.T) {
 	memnet.Run(t, func(t *testing.T) {
-		sites, config := start(t)
+		sites, config := startWithThief(t)
+		version := uint64(2)
+		publish(sites, version, sites)
 		if dial(t, config).Info().LineageUnknown {
 			t.Error("it is unknown though no issuer was ever expected")
 		}
@@ -31,6 +33,8 @@ func TestTheLineageIsUnknownUntilASiteHasToldItSinceTheIssuerWasExpected(t *test
 			for _, site := range sites {
 				site.expected.Store(address)
 			}
+			version++
+			publish(sites, version, sites)
 		}
 		expect()
 		c := dial(t, config)
