@@ -12,9 +12,12 @@ import (
 	"strings"
 )
 
-// likelyFile lists the seeds that caught each bug when it was last written. They are tried first, which spares the
-// search while they still do. They count only as any other seed would, so a stale list costs time and nothing else.
+// likelyFile lists the seeds that have caught each bug, the latest first. They are tried first. That spares the search while they
+// still do, and shortens it afterwards, since a seed keeps its topology and its mix of faults when the code changes.
+// They count only as any other seed would, so a stale list costs time and nothing else.
 const likelyFile = "internal/lab/planted/seeds.txt"
+
+const maxLikelySeeds = 20
 
 // unaided follows a bug's name, for the seeds that found it with no flags.
 const unaided = "/unaided"
@@ -47,7 +50,10 @@ func (t Trial) Remember(findings []Finding) error {
 		return err
 	}
 	for _, f := range findings {
-		likely[f.Name], likely[f.Name+unaided] = f.FailedSeeds, f.UnaidedSeeds
+		for name, caught := range map[string][]uint64{f.Name: f.FailedSeeds, f.Name + unaided: f.UnaidedSeeds} {
+			seeds := distinct(slices.Concat(caught, likely[name]))
+			likely[name] = seeds[:min(len(seeds), maxLikelySeeds)]
+		}
 	}
 	var text []byte
 	for _, name := range slices.Sorted(maps.Keys(likely)) {
