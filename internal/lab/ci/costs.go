@@ -16,8 +16,14 @@ const (
 
 type cost struct{ seconds, coreSeconds, memoryGB float64 }
 
-// smallCost is assumed of a job that is not in the file, and a job that costs no more is left out of it.
-var smallCost = cost{seconds: 10, coreSeconds: 15, memoryGB: 0.5}
+// cores is how many a job uses on average.
+func (c cost) cores() float64 { return max(c.coreSeconds, 0.1) / max(c.seconds, 1) }
+
+// A job that costs no more than smallCost is left out of the file. Such jobs cost meanSmallCost on average.
+var (
+	smallCost     = cost{seconds: 10, coreSeconds: 15, memoryGB: 0.5}
+	meanSmallCost = cost{seconds: 5, coreSeconds: 7.5, memoryGB: 0.5}
+)
 
 // costs are indexed by a job's step and name.
 type costs map[string]cost
@@ -26,7 +32,7 @@ func (c costs) of(j *job) cost {
 	if known, found := c[j.String()]; found {
 		return known
 	}
-	return smallCost
+	return meanSmallCost
 }
 
 func readCosts(path string) (costs, error) {

@@ -25,9 +25,9 @@ import (
 )
 
 type options struct {
-	list, record    bool
-	since           string
-	patience, limit time.Duration
+	list, record, failed bool
+	since                string
+	patience, limit      time.Duration
 }
 
 func main() {
@@ -36,6 +36,7 @@ func main() {
 	flag.BoolVar(&o.list, "list", false, "print the jobs with their usual costs, and run none")
 	// This lets later runs start the longest jobs first. It is off because it writes to the source tree. Use it after adding a slow test. See journal/ci.md.
 	flag.BoolVar(&o.record, "record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
+	flag.BoolVar(&o.failed, "failed", false, "after a repair, run the jobs that failed in the latest whole run, with its seed")
 	flag.StringVar(&o.since, "since", "", "run only what the changes since this commit can touch")
 	flag.DurationVar(&o.limit, "for", 0, "run the nearest and cheapest jobs first, and start none that would end later than this")
 	flag.DurationVar(&o.patience, "within", 75*time.Minute, "on a crowded machine run fewer jobs at once, for as long as the run can end within this")
@@ -101,6 +102,12 @@ func (o options) run(words []string) error {
 	}
 	defer os.RemoveAll(scratch)
 	p := &planner{machine: m, scratch: scratch, seed: fmt.Sprint(seed.Next()), record: o.record, bugs: bugs, scope: scope}
+	if o.failed {
+		if p.failed, err = readFailures(failuresFile); err != nil {
+			return err
+		}
+	}
+	whole := len(words) == 0 && scope == nil && !o.failed && o.limit == 0
 	jobs, err := p.choose(words, tests)
 	if err != nil {
 		return err
@@ -112,11 +119,23 @@ func (o options) run(words []string) error {
 		return printJobs(os.Stdout, m, jobs)
 	}
 	fmt.Printf("== %d jobs, with %s=%s, on %d cores\n", len(jobs), seed.Variable, p.seed, len(m.cpus))
-	schedule(ctx, m, jobs, func(j *job) { j.run(ctx, m, scratch) }, func(j *job) { printResult(os.Stdout, j, began) })
+	for name := range p.failed {
+		if !slices.ContainsFunc(jobs, func(j *job) bool { return j.String() == name }) {
+			fmt.Printf("NOT RUN: %s, which is not among them\n", name)
+		}
+	}
+	soFar := failures{}
+	schedule(ctx, m, jobs, func(j *job) { j.run(ctx, m, scratch) }, func(j *job) {
+		printResult(os.Stdout, j, p.seed, began)
+		if whole && j.err != nil {
+			soFar[j.String()] = j.missedBugs()
+			err = errors.Join(err, soFar.write(failuresFile, p.seed))
+		}
+	})
 	failed := printSummary(os.Stdout, jobs, m, p.seed, began)
 	if o.record {
-		known.update(jobs, len(words) == 0 && scope == nil)
-		err = known.write(costsFile)
+		known.update(jobs, whole)
+		err = errors.Join(err, known.write(costsFile))
 	}
 	if failed > 0 {
 		return errors.Join(err, fmt.Errorf("%d jobs FAILED, after %.0f s", failed, time.Since(began).Seconds()))
@@ -142,7 +161,7 @@ func (p *planner) choose(words []string, tests []test) (jobs []*job, err error) 
 		if !slices.Contains(all, j.step) {
 			all = append(all, j.step)
 		}
-		if j.reach != untouched && (slices.Contains(steps, j.step) || len(steps) == 0 && !j.onRequest) {
+		if j.reach != untouched && p.failed.include(j) && (slices.Contains(steps, j.step) || len(steps) == 0 && !j.onRequest) {
 			if p.yielding && j.lane != computing && !slices.Contains(patientSteps, j.step) {
 				j.lacks = cmp.Or(j.lacks, lacksPriority)
 			}

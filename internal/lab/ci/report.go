@@ -19,13 +19,15 @@ func printJobs(out io.Writer, m machine, jobs []*job) error {
 		lane := [...]string{computing: "computing", live: "live", loaded: "loaded", quiet: "quiet"}[j.lane]
 		fmt.Fprintf(table, "%.0f\t%.0f\t%.1f\t%s\t%s\n", j.usual.seconds, j.usual.coreSeconds, j.cores, lane, j)
 	}
+	f := replay(m, jobs)
+	fmt.Fprintf(table, "At these costs the live jobs end after %.0f s, the computing ones after %.0f s, and all after %.0f s.\n", f.live.Seconds(), f.computing.Seconds(), f.all.Seconds())
 	return table.Flush()
 }
 
 // progressLine matches what a job that failed has said of the tests that passed, and of the planted bugs that were caught.
 var progressLine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:|[a-z0-9-]+  +caught ) .*\n`)
 
-func printResult(out io.Writer, j *job, began time.Time) {
+func printResult(out io.Writer, j *job, seedUsed string, began time.Time) {
 	times := fmt.Sprintf("%.0f s, %.0f core-s, at %.0f s", j.spent.seconds, j.spent.coreSeconds, time.Since(began).Seconds())
 	if j.err != nil {
 		times += fmt.Sprintf(", with %.0f%% of the cores taken", 100*j.load.taken)
@@ -33,7 +35,7 @@ func printResult(out io.Writer, j *job, began time.Time) {
 	switch {
 	case j.err == errNoProgram: // the build has said why
 	case j.err != nil:
-		fmt.Fprintf(out, "%sFAIL %s (%s): %v\n", progressLine.ReplaceAllString(j.output, ""), j, times, j.err)
+		fmt.Fprintf(out, "%sFAIL %s (%s): %v\n  to repeat it: %s\n", progressLine.ReplaceAllString(j.output, ""), j, times, j.err, j.again(seedUsed))
 	case j.loud:
 		fmt.Fprintf(out, "%sok   %s (%s)\n", j.output, j, times)
 	default:
@@ -80,19 +82,29 @@ func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began 
 		case j.step == "build":
 			fmt.Fprintf(out, "FAILED: %s\n", j)
 		default:
-			again := []string{seed.Variable + "=" + seedUsed, ".ci/run", j.step}
-			if _, test, found := strings.Cut(j.name, " "); found && j.judge != nil {
-				test, _, _ = strings.Cut(test, "/")
-				again = append(again, test)
-			} else if j.step != "planted" {
-				for _, match := range failedOne.FindAllStringSubmatch(j.output, -1) {
-					again = append(again, match[1])
-				}
-			}
-			fmt.Fprintf(out, "FAILED: %s, with %.0f%% of the time stolen\n  %s\n  to repeat it: %s\n", j, 100*j.load.stolen, lastWords(j.output), strings.Join(again, " "))
+			fmt.Fprintf(out, "FAILED: %s, with %.0f%% of the time stolen\n  %s\n  to repeat it: %s\n", j, 100*j.load.stolen, lastWords(j.output), j.again(seedUsed))
 		}
 	}
 	return failed
+}
+
+// again returns a command that repeats what failed in a job.
+func (j *job) again(seedUsed string) string {
+	if j.step == "build" {
+		return strings.Join(j.command, " ")
+	}
+	words := []string{seed.Variable + "=" + seedUsed, ".ci/run", j.step}
+	if _, test, found := strings.Cut(j.name, " "); found && j.judge != nil {
+		test, _, _ = strings.Cut(test, "/")
+		words = append(words, test)
+	} else if missed := j.missedBugs(); missed != nil {
+		words = append([]string{words[0], "RAPID_SEED=" + seedUsed, "go run ./cmd/kestrel-lab planted"}, missed...)
+	} else if j.step != "planted" {
+		for _, match := range failedOne.FindAllStringSubmatch(j.output, -1) {
+			words = append(words, match[1])
+		}
+	}
+	return strings.Join(words, " ")
 }
 
 // heading matches the lines with which the testing package says whose words follow, or how a test ended.

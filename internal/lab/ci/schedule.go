@@ -15,7 +15,7 @@ type lane int
 const (
 	// computing jobs read no real clock. They get only the cores that nothing else wants, and so keep all of them busy.
 	computing lane = iota
-	// live jobs have real deadlines. On average they use five eighths of the cores at most, which leaves room for their bursts.
+	// live jobs have real deadlines.
 	live
 	// loaded jobs are live ones that hold every payment to the 30 s, at a fixed rate. A validator verifies
 	// at 15 more niceness than it was started with, so they start at the highest priority.
@@ -25,11 +25,25 @@ const (
 	quiet
 )
 
+// pool returns the lane whose cores a job shares.
+func (j *job) pool() lane {
+	if j.lane == loaded {
+		return live
+	}
+	return j.lane
+}
+
 const (
+	// On average, live jobs use this share of the cores at most, which leaves room for their bursts.
+	liveShare = 5.0 / 8
 	// A computing job gets a thread for each threadSeconds of its work, so that none is left to run alone at the end.
 	threadSeconds = 120
-	// A live job that mostly sleeps still counts for this much, since starting a cluster takes several cores.
-	leastLiveCores = 1
+	// A live job counts for at least startingCores until the load shows it, since starting a cluster takes about ten core-seconds.
+	startingCores = 1.5
+	// After that, one that mostly sleeps still counts for this much.
+	sleepingCores = 0.25
+	// A job is far overdue once it has taken this share longer than usual.
+	overdueShare = 0.25
 	// Whatever the recorded costs say, no live job starts if more than this share of the cores would then be taken.
 	mostTaken = 0.8
 	// No quiet job joins another while the host keeps back more than this share of the time that they want.
@@ -48,28 +62,24 @@ func (j *job) expect(known costs, m machine) {
 	case j.lane == computing:
 		j.cores = math.Ceil(j.usual.coreSeconds / threadSeconds)
 	default:
-		j.cores = j.usual.coreSeconds / max(j.usual.seconds, 1)
+		j.cores = max(j.usual.cores(), sleepingCores)
 	}
-	j.cores = min(max(j.cores, leastLiveCores), float64(len(m.cpus)))
+	if j.lane == computing || j.lane == quiet {
+		j.cores = max(j.cores, 1)
+	}
+	j.cores = min(j.cores, float64(len(m.cpus)))
 }
 
-// length is how long a job should take. The time that a computing job took before depends on what else was running.
-func (j *job) length() float64 {
-	if j.lane == computing {
-		return j.usual.coreSeconds
-	}
-	return j.usual.seconds
-}
+// length is how long a job should take, if it gets the cores that it counts for.
+func (j *job) length() float64 { return max(j.usual.seconds, j.usual.coreSeconds/j.cores) }
 
 var errNoProgram = errors.New("its program did not build")
 
 // schedule runs the jobs, each as soon as there is room for it, and the longest first. It reports them one at a time, as they end.
 func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job)) {
-	s := scheduler{machine: m, waiting: m.inOrder(jobs), began: time.Now(), started: map[*job]time.Time{}}
-	ended := make(chan *job)
+	s, began, ended := newScheduler(m, jobs), time.Now(), make(chan *job)
 	for {
-		s.dropLate()
-		s.measure()
+		s.advance(time.Since(began))
 		for j := s.next(); j != nil && ctx.Err() == nil; j = s.next() {
 			s.start(j)
 			go func() {
@@ -134,9 +144,20 @@ func (r reach) order(j *job) float64 {
 type scheduler struct {
 	machine
 	waiting, running []*job
-	started          map[*job]time.Time
-	began            time.Time
+	started          map[*job]time.Duration
+	now              time.Duration
 	measured         *load // or nil, if there is no time to wait for it to fall
+}
+
+func newScheduler(m machine, jobs []*job) *scheduler {
+	return &scheduler{machine: m, waiting: m.inOrder(jobs), started: map[*job]time.Duration{}}
+}
+
+// advance tells the scheduler how long the run has taken.
+func (s *scheduler) advance(now time.Duration) {
+	s.now = now
+	s.dropLate()
+	s.measure()
 }
 
 // dropLate gives up the jobs that can no longer end within the limit, and the builds that only they need.
@@ -144,17 +165,17 @@ func (s *scheduler) dropLate() {
 	if s.limit == 0 {
 		return
 	}
-	left := (s.limit - time.Since(s.began)).Seconds()
+	left := (s.limit - s.now).Seconds()
 	for _, j := range slices.Backward(slices.Clone(s.waiting)) {
 		needed := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.after == j })
-		if j.step == "build" && !needed || j.step != "build" && max(j.usual.seconds, j.usual.coreSeconds/j.cores) > left {
+		if j.step == "build" && !needed || j.step != "build" && j.length() > left {
 			j.lacks, s.waiting = lacksTime, without(s.waiting, j)
 		}
 	}
 }
 
 func (s *scheduler) measure() {
-	if s.measured = nil; s.timeNeeded() < (s.patience - time.Since(s.began)).Seconds() {
+	if s.measured = nil; s.timeNeeded() < (s.patience - s.now).Seconds() {
 		s.measured = new(s.load())
 	}
 }
@@ -184,34 +205,58 @@ func (s *scheduler) isCrowdedFor(j *job) bool {
 	}
 	var unseen float64
 	for _, r := range s.running {
-		if r.lane != computing && time.Since(s.started[r]) < loadWindow {
-			unseen += r.cores
+		if r.lane != computing && s.now-s.started[r] < loadWindow {
+			unseen += s.coresOf(r)
 		}
 	}
 	if j.lane == quiet {
 		return unseen > 0 || s.measured.stolen > mostStolen
 	}
-	return s.measured.taken+(unseen+j.cores)/float64(len(s.cpus)) > mostTaken
+	return s.measured.taken+(unseen+s.coresOf(j))/float64(len(s.cpus)) > mostTaken
 }
 
-// next returns a job that may start now, if there is one. None overtakes a job of its kind that waits for cores,
-// or small jobs would keep a large one waiting until the end.
+// coresOf returns what a running job counts for now, or a waiting one would.
+func (s *scheduler) coresOf(j *job) float64 {
+	if at, started := s.started[j]; j.pool() == live && (!started || s.now-at < loadWindow) {
+		return max(j.cores, startingCores)
+	}
+	return j.cores
+}
+
+// next returns a job that may start now, if there is one.
+// The first job of a lane that lacks cores is overtaken only by those that will not delay it, or it would wait until the end.
 func (s *scheduler) next() *job {
-	full := map[lane]bool{}
+	first, building := map[lane]*job{}, false
 	for _, j := range s.waiting {
-		kind := j.lane
-		if kind == loaded {
-			kind = live
-		}
-		switch {
-		case full[kind], slices.Contains(s.running, j.after), slices.Contains(s.waiting, j.after), !s.hasMemoryFor(j):
-		case s.hasCoresFor(j):
+		building = building || j.step == "build"
+		switch blocked := first[j.pool()]; {
+		case building && j.lane == computing && j.step != "build": // live jobs wait for those builds, and take longest
+		case slices.Contains(s.running, j.after), slices.Contains(s.waiting, j.after), !s.hasMemoryFor(j):
+		case !s.hasCoresFor(j):
+			first[j.pool()] = cmp.Or(blocked, j)
+		case blocked == nil || !s.wouldDelay(j, blocked):
 			return j
-		default:
-			full[kind] = true
 		}
 	}
 	return nil
+}
+
+// wouldDelay reports whether a job that starts now would hold cores that another is waiting for, when the running jobs have left enough.
+// A job that is far overdue may hang, so it is not expected to end.
+func (s *scheduler) wouldDelay(j, blocked *job) bool {
+	left := func(r *job) float64 { return r.length() - (s.now - s.started[r]).Seconds() }
+	spare := s.coresFor(j.pool()) - s.used(j.pool()) - s.coresOf(blocked)
+	for _, r := range slices.SortedFunc(slices.Values(s.running), func(a, b *job) int { return cmp.Compare(left(a), left(b)) }) {
+		if spare >= 0 {
+			break
+		}
+		if r.pool() == j.pool() && left(r) > -overdueShare*r.length() {
+			if spare += s.coresOf(r); spare >= 0 && j.length() <= left(r) {
+				return false
+			}
+		}
+	}
+	return spare >= 0 && j.cores > spare
 }
 
 // hasMemoryFor keeps half of the memory spare, since only the largest process of each job was measured.
@@ -223,21 +268,32 @@ func (s *scheduler) hasMemoryFor(j *job) bool {
 	return total <= s.memoryGB/2 || len(s.running) == 0
 }
 
-func (s *scheduler) hasCoresFor(j *job) bool {
-	var used [quiet + 1]float64
+// coresFor returns how many cores the jobs of a pool may count for together.
+func (s *scheduler) coresFor(pool lane) float64 {
+	if pool == live {
+		return liveShare * float64(len(s.cpus))
+	}
+	return float64(len(s.cpus))
+}
+
+func (s *scheduler) used(pool lane) (cores float64) {
 	for _, r := range s.running {
-		used[r.lane] += r.cores
+		if r.pool() == pool {
+			cores += s.coresOf(r)
+		}
 	}
-	cores, usedLive := float64(len(s.cpus)), used[live]+used[loaded]
-	switch j.lane {
-	case computing:
-		return used[computing] < cores // a thread too many costs nothing, and a large job must not keep the others waiting
-	case quiet:
-		othersWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane != quiet })
-		return !othersWait && usedLive+used[computing] == 0 && (used[quiet] == 0 || used[quiet]+j.cores <= cores && !s.isCrowdedFor(j))
-	default:
-		return usedLive == 0 || usedLive+j.cores <= cores*5/8 && !s.isCrowdedFor(j)
+	return cores
+}
+
+func (s *scheduler) hasCoresFor(j *job) bool {
+	used, all := s.used(j.pool()), s.coresFor(j.pool())
+	if j.lane == computing {
+		return used < all // a thread too many costs nothing, and a large job must not keep the others waiting
 	}
+	if isOther := func(o *job) bool { return o.lane != quiet }; j.lane == quiet && slices.ContainsFunc(slices.Concat(s.running, s.waiting), isOther) {
+		return false
+	}
+	return used == 0 || used+s.coresOf(j) <= all && !s.isCrowdedFor(j)
 }
 
 func (s *scheduler) start(j *job) {
@@ -246,7 +302,7 @@ func (s *scheduler) start(j *job) {
 			return slices.ContainsFunc(s.running, func(r *job) bool { return slices.Contains(r.cpus, cpu) })
 		})[:int(j.cores)]
 	}
-	s.started[j] = time.Now()
+	s.started[j] = s.now
 	s.waiting, s.running = without(s.waiting, j), append(s.running, j)
 }
 

@@ -26,7 +26,7 @@ const loadCores = 4
 
 // These are the cores that a job has to itself, when it judges waits by the clock.
 const (
-	timedCores, independentCores  = 8, 8
+	timedCores, independentCores  = 8, 5
 	stallsCores, coresPerCluster  = 12, 3
 	accidentsCores, coresPerScene = 6, 2
 )
@@ -54,6 +54,7 @@ type planner struct {
 	record  bool
 	only    []string // the tests that were asked for, if any were
 	scope   scope
+	failed  failures // if not nil, only these are wanted
 	bugs    []planted.Bug
 	builds  map[string]*job
 	// firstFuzzer compiles the standard library as fuzzing needs it, so the other fuzzers' builds wait for it.
@@ -250,12 +251,12 @@ func (p *planner) plantedBugs() []*job {
 		} else if bug.Simulated || bug.Unaided || !slices.ContainsFunc(bug.CaughtBy, isLive) {
 			j = seeds
 		}
-		if all[j]++; p.scope.of(bug.Paths()...) == near {
+		if all[j]++; p.scope.of(bug.Paths()...) == near && p.failed.includeBug(j, bug.Name) {
 			j.command = append(j.command, bug.Name)
 			chosen[j]++
 		}
 	}
-	if p.scope != nil { // a few bugs may need a search among the seeds, whatever their share
+	if p.scope != nil || p.failed != nil { // a few bugs may need a search among the seeds, whatever their share
 		seeds.cores = float64(len(p.cpus) / 2)
 	}
 	jobs := []*job{seeds, tests, vector}
