@@ -41,7 +41,8 @@ const (
 	// A live job counts for at least startingCores until the load shows it, since starting a cluster takes about ten core-seconds.
 	startingCores = 1.5
 	// After that, one that mostly sleeps still counts for this much.
-	sleepingCores = 0.25
+	sleepingCores   = 0.25
+	veryLongSeconds = 200
 	// A job is far overdue once it has taken this share longer than usual.
 	overdueShare = 0.25
 	// Whatever the recorded costs say, no live job starts if more than this share of the cores would then be taken.
@@ -72,6 +73,15 @@ func (j *job) expect(known costs, m machine) {
 
 // length is how long a job should take, if it gets the cores that it counts for.
 func (j *job) length() float64 { return max(j.usual.seconds, j.usual.coreSeconds/j.cores) }
+
+// urgency puts the longest jobs first, so that none is left to run alone. But the hundreds of small jobs come right after
+// the very long ones: they find most failures, and repairs can begin while the rest runs.
+func (j *job) urgency() float64 {
+	if j.usual == meanSmallCost && j.lane != quiet {
+		return veryLongSeconds
+	}
+	return j.length()
+}
 
 var errNoProgram = errors.New("its program did not build")
 
@@ -113,7 +123,7 @@ func (m machine) inOrder(jobs []*job) (order []*job) {
 		if m.limit > 0 {
 			return cmp.Or(cmp.Compare(a.reach, b.reach), cmp.Compare(a.reach.order(a), b.reach.order(b)))
 		}
-		return cmp.Compare(b.length(), a.length())
+		return cmp.Compare(b.urgency(), a.urgency())
 	})
 	var add func(j *job)
 	add = func(j *job) {
@@ -205,8 +215,8 @@ func (s *scheduler) isCrowdedFor(j *job) bool {
 	}
 	var unseen float64
 	for _, r := range s.running {
-		if r.lane != computing && s.now-s.started[r] < loadWindow {
-			unseen += s.coresOf(r)
+		if age := s.now - s.started[r]; r.lane != computing && age < loadWindow {
+			unseen += s.coresOf(r) * (1 - age.Seconds()/loadWindow.Seconds())
 		}
 	}
 	if j.lane == quiet {

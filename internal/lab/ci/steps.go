@@ -13,9 +13,9 @@ import (
 
 // These do not follow the number of cores, or giving a step fewer cores would ease it.
 const (
-	simSeeds        = 320
-	newestSeeds     = 160 // more, at the newest level
-	waitsSeeds      = 12
+	simSeeds        = 400 // at the newest level, at which every new cluster is founded
+	olderSeeds      = 80  // at the least level that each seed's nodes need, as in a cluster that is not yet finalised
+	waitsSeeds      = 12  // at each of those
 	chaosPerSecond  = 3200
 	faultsPerSecond = 8000
 	fuzzInputs      = 20000
@@ -203,8 +203,7 @@ func (p *planner) labRuns() []*job {
 		j.reach = p.scope.of("cmd/kestrel-lab", "internal/lab/sim", "internal/lab/chaos")
 		return j
 	}
-	newest := lab("sim", "sim --level %d --seeds %d --json", release.Newest, newestSeeds)
-	newest.name = "newest level"
+	older := func(j *job) *job { j.name = "older levels"; return j }
 
 	chaos := lab("chaos", "chaos --rate %d --duration 60s --json", chaosPerSecond)
 	chaos.lane, chaos.lacks = loaded, p.lacksCores(loadCores)
@@ -216,8 +215,10 @@ func (p *planner) labRuns() []*job {
 	faults.lane, faults.cores, faults.lacks, faults.onRequest = quiet, float64(len(p.cpus)), p.lacksCores(loadCores), true
 
 	return []*job{
-		lab("sim", "sim --seeds %d --json", simSeeds), newest,
-		lab("waits", "sim --fault each --whole --seeds %d --json", waitsSeeds),
+		lab("sim", "sim --level %d --seeds %d --json", release.Newest, simSeeds),
+		older(lab("sim", "sim --seeds %d --json", olderSeeds)),
+		lab("waits", "sim --level %d --fault each --whole --seeds %d --json", release.Newest, waitsSeeds),
+		older(lab("waits", "sim --fault each --whole --seeds %d --json", waitsSeeds)),
 		chaos, faults,
 	}
 }

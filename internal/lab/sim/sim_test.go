@@ -18,7 +18,7 @@ func requirePass(t *testing.T, r Result) {
 	}
 }
 
-// In CI these are the first of the 320 seeds that the step "sim" runs.
+// In CI these are the first of the seeds that the step "sim" runs at the older levels.
 func TestFreshSeedsPass(t *testing.T) {
 	first, workers := seed.Next(), runtime.GOMAXPROCS(0)
 	summary := RunMany(t.Context(), Options{}, first, 8, workers, func(r Result, _ *Summary) { requirePass(t, r) })
