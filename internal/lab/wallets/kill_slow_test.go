@@ -28,6 +28,7 @@ func TestKilledWalletLosesNoCoinAndCountsNoneTwice(t *testing.T) {
 			dir := must(os.MkdirTemp("", "victim"))
 			defer os.RemoveAll(dir)
 			v := victim{rig: r, seen: &seen, path: filepath.Join(dir, "wallet"), phrase: wallet.NewPhrase(), said: map[string]bool{}}
+			v.byTheClock = !raceDetector // which leaves a life too little time for a merge
 			if i%2 == 0 {
 				v.mirror = filepath.Join(dir, "mirror")
 			}

@@ -46,6 +46,7 @@ type victim struct {
 	seen                 *tally
 	path, mirror, phrase string
 	said                 map[string]bool // every line that the process has printed, in any life
+	byTheClock           bool            // its lives wait for no answers, so a wallet that has become slower gets less done
 }
 
 func (v victim) run(ctx context.Context) error {
@@ -91,7 +92,8 @@ func (v victim) liveAndDie() error {
 		life = rand.N(longestLife)
 		answers = int(answersInALife * life / longestLife)
 	}
-	if answers == 0 {
+	if answers == 0 || v.byTheClock {
+		answers = 0
 		close(answered)
 	}
 	time.AfterFunc(life, func() {
