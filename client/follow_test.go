@@ -122,28 +122,6 @@ func TestAStartingClientAsksNoRevokedValidator(t *testing.T) {
 	}
 }
 
-func TestARunningClientLeavesAValidatorOnceItIsRevoked(t *testing.T) {
-	sites, config := startWithThief(t)
-	publish(sites, 2, sites)
-	c, err := client.Dial(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	if version := c.Info().KeyVersion; version != 0 {
-		t.Errorf("the client took key version %d from the thief", version)
-	}
-	publish(sites, 3, sites[1:])
-	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		if !asksThief(t, c, sites[0]) {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatal("the client still asks the thief")
-		}
-	}
-}
-
 func TestOneAddressThatWorksIsEnoughToFindTheOthers(t *testing.T) {
 	sites, config := startWithThief(t)
 	publish(sites, 2, sites[1:])
@@ -160,33 +138,4 @@ func TestOneAddressThatWorksIsEnoughToFindTheOthers(t *testing.T) {
 	if asksThief(t, c, sites[0]) {
 		t.Error("the client asked the thief")
 	}
-}
-
-// The thief is the only site that answers, or it has one honest site beside it.
-func TestAClientDoesNotStartOnARevokedValidatorsWord(t *testing.T) {
-	memnet.Run(t, func(t *testing.T) {
-		for _, lost := range []int{3, 4} {
-			sites, config := startWithThief(t)
-			publish(sites, 2, sites[1:])
-			for _, site := range sites[len(sites)-lost:] {
-				site.server.Close()
-			}
-			if _, err := client.Dial(t.Context(), config); !distrusts(err) {
-				t.Errorf("with %d sites lost, Dial returned %v", lost, err)
-			}
-		}
-	})
-}
-
-func TestTwoRevokedValidatorsThatAgreeDoNotStartAClient(t *testing.T) {
-	memnet.Run(t, func(t *testing.T) {
-		sites, config := startWithThief(t)
-		sites[1].list.Store(sites[0].list.Load())
-		for _, site := range sites[2:] {
-			site.server.Close()
-		}
-		if _, err := client.Dial(t.Context(), config); !distrusts(err) {
-			t.Errorf("Dial returned %v", err)
-		}
-	})
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,4 +68,26 @@ func TestEverythingAtOnceKeepsTheBalanceTrue(t *testing.T) {
 	}
 	t.Log(len(must(w.Payments())), "payments")
 	wantBalance(t, l, w, heldBy(l, w.Address()))
+}
+
+// A mirror that has been cut short must restore all, or say that it cannot.
+func TestTruncatedMirrorIsNeverRestoredInSilence(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	for _, r := range l.give(w.Address(), 100, 10) {
+		must(w.Receive(t.Context(), l, r))
+	}
+	sound, outcomes := must(os.ReadFile(w.store.Mirror())), map[string]int{}
+	for size := 0; size < len(sound); size += 1500 {
+		mirror, path := filepath.Join(t.TempDir(), "mirror"), filepath.Join(t.TempDir(), "wallet")
+		check(os.WriteFile(mirror, sound[:size], 0o600))
+		s, err := wallet.Restore(path, phrase, wallet.Options{Mirror: mirror})
+		if err != nil {
+			outcomes["refused"]++
+		} else if b := must(adopt(t, path, s).Balance()); b.Coins == 100 {
+			outcomes["whole"]++
+		} else {
+			t.Errorf("cut at %d, it restores %d coins", size, b.Coins)
+		}
+	}
+	t.Log(outcomes)
 }

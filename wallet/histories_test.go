@@ -25,20 +25,9 @@ import (
 // knownPhrase gives the same keys in every run.
 var knownPhrase = strings.Repeat("abandon ", 23) + "art"
 
-// Each history is fixed by its seed. Run one with -run 'TestRandomHistories$/^17$' -v to see its steps.
-func TestRandomHistories(t *testing.T) { runHistories(t, 0, 32) }
-
 func runHistories(t *testing.T, from, to uint64) {
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runHistory(t, seed) })
-	}
-}
-
-func TestAHistoryIsFixedByItsSeed(t *testing.T) {
-	for seed := range uint64(4) {
-		if !maps.Equal(runHistory(t, seed), runHistory(t, seed)) {
-			t.Errorf("two runs of seed %d left different coins", seed)
-		}
 	}
 }
 

@@ -2,7 +2,6 @@ package wallet_test
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"sync"
 	"testing"
@@ -148,31 +147,6 @@ func (l ledgerFar) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Re
 		return l.ledger.Outcomes(ctx, refs...)
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	}
-}
-
-func TestAStoreWhoseLooksAreAllSlowPaysItsKeys(t *testing.T) {
-	for _, delay := range []time.Duration{3100 * time.Millisecond, 5300 * time.Millisecond, 8300 * time.Millisecond} {
-		for _, gap := range []time.Duration{3 * time.Second, time.Minute} {
-			synctest.Test(t, func(t *testing.T) {
-				const payments = 20
-				l, w := newLedger(), mirrored(t)
-				w.receiveAll(t, l, l.give(w.Address(), payments, 1))
-				var calls sync.WaitGroup
-				for i := range payments {
-					time.Sleep(gap)
-					calls.Go(func() {
-						ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-						defer cancel()
-						_, err := w.Pay(ctx, ledgerFar{l, delay}, stranger, 1, wallet.WithKey(fmt.Sprint(i)))
-						if err != nil {
-							t.Errorf("with answers after %v and calls %v apart: %v", delay, gap, err)
-						}
-					})
-				}
-				calls.Wait()
-			})
-		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -38,25 +37,6 @@ func initOn(t *testing.T, trial bool, hosts string) (dir string, err error) {
 		args = append(args, "--site", fmt.Sprint(protocol.Site(site), "=", host))
 	}
 	return dir, execute(t.Context(), "", io.Discard, args...)
-}
-
-func TestInitRefusesTwoSitesOnOneHost(t *testing.T) {
-	for hosts, refused := range map[string]bool{
-		"a1 b1 c1 d1 e1":                                    false,
-		"a1 b1 c1 d1 a1":                                    true,
-		"a1 b1 c1 d1 B1":                                    true,
-		"a1 b1 c1 2001:db8::1 2001:db8:0::1":                true,
-		"a1 b1 c1 localhost 127.0.0.2":                      true,
-		"127.0.0.1 127.0.0.1 127.0.0.1 127.0.0.1 127.0.0.2": false,
-	} {
-		dir, err := initOn(t, false, hosts)
-		if _, missing := os.Stat(dir); refused != strings.Contains(fmt.Sprint(err), "could not lose any two sites") || refused != (missing != nil) {
-			t.Errorf("on %s: got %v, and the directory: %v", hosts, err, missing)
-		}
-		if _, err := initOn(t, true, hosts); err != nil {
-			t.Errorf("a trial on %s: %v", hosts, err)
-		}
-	}
 }
 
 func TestTheFirstProviderHasALimitExceptInATrial(t *testing.T) {

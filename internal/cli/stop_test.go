@@ -1,3 +1,5 @@
+//go:build long || tooling
+
 package cli
 
 import (

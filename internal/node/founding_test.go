@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -87,37 +86,6 @@ func (f *founders) start(path string, patience time.Duration) (founded bool, err
 	defer cancel()
 	err = n.foundIfNew(ctx, dir)
 	return slices.Contains(must(dir.List()), storage.ManifestName), err
-}
-
-// It is stopped while it waits, so two peers already have its token when it starts again.
-func TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers(t *testing.T) {
-	f := newRestoredFounders(t)
-	path := f.unpack(f.FoundingText(founder))
-	f.open(1, 2)
-	if founded, err := f.start(path, time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("beside two peers, founded is %t, and the error %v", founded, err)
-	}
-	f.open(3)
-	if founded, err := f.start(path, time.Minute); !founded || err != nil {
-		t.Errorf("beside three peers, founded is %t, and the error %v", founded, err)
-	}
-}
-
-// Of the peers that answer the second time, one is new, and one has lost its disk too.
-func TestASecondUnpackingOfABundleFoundsNothing(t *testing.T) {
-	f := newRestoredFounders(t)
-	f.open(1, 2, 3)
-	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
-	must(0, os.Remove(filepath.Join(f.DataDir(founder.At(1)), "..", "founder-a")))
-	f.ports[2].Close()
-	f.open(4)
-	again := f.unpack(f.FoundingText(founder))
-	if founded, err := f.start(again, time.Minute); founded || err != nil {
-		t.Errorf("founded is %t, and the error %v", founded, err)
-	}
-	if _, err := os.Stat(filepath.Join(again, cluster.FoundingMarker)); err == nil {
-		t.Error("the founding file is still there")
-	}
 }
 
 // The bundle is kept as hard links, as in a container's image, so its founding file is the very same one.

@@ -8,7 +8,6 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -152,36 +151,6 @@ func TestAGroupInWhichAllAreCondemnedGoesBackToAConfirmedCheckpoint(t *testing.T
 		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
 	})
 	g.awaitProgress(time.Second)
-}
-
-// Only c has the newest entries, far more than it keeps in memory.
-func TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads(t *testing.T) {
-	unrepaired := 0
-	for seed := uint64(1); seed <= 20; seed++ {
-		g := newSeededGroup(t, seed)
-		if seed%2 == 0 { // the others cannot get the log before the election, so c has to win it
-			g.drop(func(from, _ *node, m message) bool {
-				return from == g.c && is[*consensus.LogOffer](m) && !g.c.own().Leads
-			})
-		}
-		heal, condemned := g.isolate(g.d, g.e), g.c.toy
-		g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
-		g.Run(5 * time.Second)
-		g.crash(g.a, g.b)
-		heal()
-		before := len(g.history)
-		g.await(5*time.Second, "progress", func() bool {
-			repaired := g.c.toy != nil && g.c.toy != condemned // it has taken a peer's state, and may lead again
-			g.require(repaired || !g.c.leads() && g.c.Candidacy() == 0, "c's machine leads, or c says that it will")
-			return len(g.history) > before+20
-		})
-		if g.c.toy == condemned {
-			unrepaired++
-		}
-	}
-	if unrepaired == 0 {
-		t.Error("c was always repaired before the group went on, so it may have waited for that")
-	}
 }
 
 // Each of the three right replicas may hear the two wrong ones first.

@@ -37,3 +37,23 @@ func TestALeaderWhoseLinksKeepDroppingIsReplaced(t *testing.T) {
 		g.require(g.a.said["leading"] == 1, "the leadership went back to a")
 	}
 }
+
+// The first stall loses entries, and the others only heartbeats. An entry that two stalls in a row hold up makes
+// the leader late, and it is then rightly evicted. So the first rest is long enough for those entries to commit.
+func TestStallsCauseNoElection(t *testing.T) {
+	for seed := range uint64(10) {
+		g := newSeededGroup(t, seed)
+		g.idle = true
+		stall := func(rest time.Duration) {
+			heal := g.Isolate(g.a.host.Node)
+			g.Run(250 * time.Millisecond)
+			heal()
+			g.Run(rest)
+		}
+		stall(g.Between(300*time.Millisecond, 500*time.Millisecond))
+		for range 100 {
+			stall(g.Between(100*time.Millisecond, 500*time.Millisecond))
+		}
+		g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
+	}
+}

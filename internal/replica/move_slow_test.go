@@ -66,3 +66,23 @@ func TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove(t *testing.T) {
 		})
 	}
 }
+
+// The new host is lost for good at any moment, with one other site. The move is then given up.
+func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
+	for i := range *seedCount {
+		m := newMove(t, *firstSeed+i, 2)
+		g := m.g
+		m.begin()
+		g.await(5*time.Second, "the swap", func() bool { return m.stage == swapping })
+		g.RunUntil(g.Between(0, time.Second), m.to.votes)
+		g.crash(m.to, g.a)
+		g.Run(time.Second)
+		g.awaitProgress(2 * time.Second)
+		clear(m.knows)
+		m.calledOff = true
+		g.awaitHealth(5*time.Second, m.from)
+		g.Run(time.Second)
+		g.crash(g.b)
+		g.awaitProgress(2 * time.Second)
+	}
+}

@@ -206,26 +206,6 @@ func TestAStaleMapDoesNotRedoASwapThatWasCalledOff(t *testing.T) {
 	g.require(g.d.members().Voters.Has(m.from.id()), "the new host has the vote again, and will stop when it learns the map")
 }
 
-// The new host is lost for good at any moment, with one other site. The move is then given up.
-func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
-	for i := range *seedCount {
-		m := newMove(t, *firstSeed+i, 2)
-		g := m.g
-		m.begin()
-		g.await(5*time.Second, "the swap", func() bool { return m.stage == swapping })
-		g.RunUntil(g.Between(0, time.Second), m.to.votes)
-		g.crash(m.to, g.a)
-		g.Run(time.Second)
-		g.awaitProgress(2 * time.Second)
-		clear(m.knows)
-		m.calledOff = true
-		g.awaitHealth(5*time.Second, m.from)
-		g.Run(time.Second)
-		g.crash(g.b)
-		g.awaitProgress(2 * time.Second)
-	}
-}
-
 // The new host has the vote, and two sites are down, when it fails to read its manifest for a while.
 func TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared(t *testing.T) {
 	withDurableAnchors(t)

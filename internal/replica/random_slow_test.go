@@ -56,3 +56,14 @@ func TestRandomFaultsWithDurableAnchors(t *testing.T) {
 		})
 	}
 }
+
+// TestRandomFaults throws faults at a group, heals it, and requires that it recovers
+// with every entry that was ever applied.
+func TestRandomFaults(t *testing.T) {
+	for _, seed := range randomFaultSeeds() {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}

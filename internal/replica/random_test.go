@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,17 +24,6 @@ func randomFaultSeeds() []uint64 {
 		seeds = append(seeds, *firstSeed+i)
 	}
 	return seeds
-}
-
-// TestRandomFaults throws faults at a group, heals it, and requires that it recovers
-// with every entry that was ever applied.
-func TestRandomFaults(t *testing.T) {
-	for _, seed := range randomFaultSeeds() {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runRandomFaults(t, seed)
-		})
-	}
 }
 
 func TestSameSeedSameRun(t *testing.T) {

@@ -22,7 +22,7 @@ func (c cost) cores() float64 { return max(c.coreSeconds, 0.1) / max(c.seconds, 
 // A job that costs no more than smallCost is left out of the file. Such jobs cost meanSmallCost on average.
 var (
 	smallCost     = cost{seconds: 10, coreSeconds: 15, memoryGB: 0.5}
-	meanSmallCost = cost{seconds: 5, coreSeconds: 7.5, memoryGB: 0.5}
+	meanSmallCost = cost{seconds: 3.5, coreSeconds: 5, memoryGB: 0.5}
 )
 
 // costs are indexed by a job's step and name.

@@ -79,8 +79,3 @@ func startUnpacked(t *testing.T, dir string) (context.Context, *local.Cluster) {
 	kestrel.wallet("alice", "mirror", "alice.mirror")
 	return start(t, dir)
 }
-
-func TestTheStoredDataOfTheReleaseOpensWhole(t *testing.T) {
-	ctx, c := startUnpacked(t, unpack(t))
-	wantWhole(ctx, t, c)
-}

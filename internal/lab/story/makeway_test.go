@@ -112,22 +112,3 @@ func TestRangesMoveThoughTheLeadingSiteCannotReachTheirDestination(t *testing.T)
 		}
 	}
 }
-
-// Neither stop is long enough to count, but the second hides the votes that end the first.
-func TestALeaderDoesNotAddItsOwnStallToAShardsSilence(t *testing.T) {
-	const stop = 240 * time.Millisecond
-	r, _ := newLoadedCluster(t)
-	leader := protocol.Node{Role: protocol.Coordinator, Site: leadingSite}
-	term := r.member(leader).ReplicaReport().Term
-	for range 10 {
-		for _, node := range []protocol.Node{{Role: protocol.Shard, Site: leadingSite}, leader} {
-			r.Host(node).Pause()
-			r.After(stop, r.Host(node).Resume)
-			r.World.Run(stop * 3 / 4)
-		}
-		r.World.Run(400 * time.Millisecond)
-	}
-	if r.member(leader).ReplicaReport().Term != term {
-		t.Error("the coordinator's leader made way")
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -61,4 +62,42 @@ func TestOnlyAValidatorThatIsCutOffSaysTryAgain(t *testing.T) {
 			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
 		})
 	}
+}
+
+// Two faulty sites: their coordinators reach their own group and the validators, but no shard.
+func TestCoordinatorThatReachesNoShardMakesWay(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
+	r.Cut(func(from, to protocol.Node) bool {
+		return from.Role == protocol.Coordinator && to.Role == protocol.Shard && (from.Site == leadingSite || from.Site == 1)
+	})
+	for i, limit := range []time.Duration{10 * time.Second, time.Second} {
+		began, swap := r.Now(), r.swap(r.coins[i:i+1], coins{r.coin(1)})
+		for r.submit(swap) != protocol.Confirmed && r.Now()-began < limit {
+			r.World.Run(100 * time.Millisecond)
+		}
+		if took := r.Now() - began; took >= limit {
+			t.Fatalf("payment %d took %v or more", i, took)
+		}
+		r.World.Run(time.Minute) // in which the preferred sites must not be handed the leadership again
+	}
+}
+
+// The leader becomes slow and is replaced. Seconds later it passes on the requests that had queued for it, though
+// their senders have long gone straight to its successor.
+func TestStaleRequestsFromASlowFollowerDrawNoAnswersAway(t *testing.T) {
+	r, load := newLoadedCluster(t)
+	slow, usual := protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, r.Latency
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		switch {
+		case from != slow && to != slow:
+			return usual(from, to)
+		case from.Role == to.Role:
+			return 300 * time.Millisecond
+		}
+		return 2 * time.Second
+	}
+	r.World.Run(2 * time.Second)
+	clear(load.longest[:])
+	r.World.Run(3 * time.Second)
+	load.expect(t, 400*time.Millisecond, 0, 1, 2, 3, 4)
 }

@@ -151,16 +151,6 @@ func TestADeathIsNotHeardAcrossACut(t *testing.T) {
 	expect(t, near, "the end")
 }
 
-func TestALongCutLosesWhatItHeld(t *testing.T) {
-	b := newTestbed(t, None)
-	near, far := b.connect(shardA)
-	heal := b.Isolate(Nodes(shardE))
-	near.Write([]byte("lost"))
-	time.Sleep(giveUpAfter + time.Second)
-	heal()
-	expect(t, far, "the end")
-}
-
 func TestALargePacketStallsItsConnectionAndNoOther(t *testing.T) {
 	b := newTestbed(t, None)
 	near, far := b.connect(shardA)

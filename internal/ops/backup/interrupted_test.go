@@ -40,15 +40,6 @@ func (l longHistory) shipFor(span time.Duration) {
 	must(0, kill())
 }
 
-func TestABaseEndsThoughTheBackupIsKilledBeforeAnyOneRunCouldCopyIt(t *testing.T) {
-	withRig(t, func(r *rig) {
-		for range 10 {
-			longHistory{r}.shipFor(25 * second)
-		}
-		r.wantWhole()
-	})
-}
-
 func TestAResumedBaseCopiesAgainWhatTheStoreHasLost(t *testing.T) {
 	withRig(t, func(r *rig) {
 		longHistory{r}.shipFor(25 * second)

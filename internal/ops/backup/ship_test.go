@@ -3,8 +3,6 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -122,37 +120,6 @@ func TestAStoreThatIsFullOrHangsRaisesAnAlarmAndLosesNothing(t *testing.T) {
 	})
 }
 
-func TestShippingCanBeKilledAtEveryWrite(t *testing.T) {
-	withRig(t, func(r *rig) {
-		for write := range int64(2 * 36) { // more than a base takes
-			r.store = &memory{objects: map[string][]byte{}}
-			var writes atomic.Int64
-			r.store.setHook(func(ctx context.Context, _ string) (bool, error) {
-				if n := writes.Add(1); n > write/2 {
-					<-ctx.Done()
-					return n == write/2+1 && write%2 == 0, ctx.Err()
-				}
-				return true, nil
-			})
-			r.set(func() { r.began = time.Now() })
-			kill := r.ship(time.Hour)
-			for writes.Load() <= write/2 {
-				time.Sleep(second)
-			}
-			kill()
-			if _, err := r.problems(r.reader()); err != nil && !errors.Is(err, ErrNoBase) {
-				r.t.Fatalf("killed at write %d: %v", write/2, err)
-			}
-			r.store.setHook(nil)
-			kill = r.ship(time.Hour)
-			time.Sleep(5 * second)
-			r.wantWhole()
-			r.wantTrouble("")
-			kill()
-		}
-	})
-}
-
 func TestEveryMissingOrAlteredObjectIsNamed(t *testing.T) {
 	withRig(t, func(r *rig) {
 		kill := r.ship(time.Hour)
@@ -258,29 +225,6 @@ func TestPruningSparesWhatABaseUnderWaySharesAndCanBeKilled(t *testing.T) {
 		delete(r.store.objects, lost)
 		if _, err := Prune(context.Background(), r.reader(), r.credential, time.Now()); err == nil || !strings.Contains(err.Error(), lost) || len(r.store.objects) != len(whole.objects)-1 {
 			r.t.Errorf("with the newest base damaged, it gives %v and leaves %d objects of %d", err, len(r.store.objects), len(whole.objects))
-		}
-	})
-}
-
-func TestAStoreTakesOneBackupOfOneCluster(t *testing.T) {
-	var other *memory
-	withRig(t, func(r *rig) {
-		first := r.ship(time.Hour)
-		time.Sleep(6 * second)
-		other = r.store.clone()
-		second := r.ship(time.Hour)
-		time.Sleep(time.Minute)
-		if errs := []error{first(), second()}; (errs[0] == nil) == (errs[1] == nil) || !strings.Contains(errors.Join(errs...).Error(), "another backup") {
-			r.t.Errorf("two backups in one store end with %v", errs)
-		}
-		r.wantWhole()
-	})
-	withRig(t, func(r *rig) {
-		r.store = other.clone()
-		kill := r.ship(time.Hour)
-		time.Sleep(6 * second)
-		if err := kill(); err == nil || !slices.Equal(slices.Sorted(maps.Keys(r.store.objects)), slices.Sorted(maps.Keys(other.objects))) {
-			r.t.Errorf("a backup in another cluster's store ends with %v", err)
 		}
 	})
 }

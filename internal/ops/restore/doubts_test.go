@@ -1,3 +1,5 @@
+//go:build long || tooling
+
 package restore_test
 
 import (

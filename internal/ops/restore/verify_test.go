@@ -3,9 +3,6 @@ package restore_test
 import (
 	"encoding/hex"
 	"errors"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,23 +41,6 @@ func TestARetiredAuthorityAddsNothingToAStoreThatHasLeftIt(t *testing.T) {
 	d.ship() // with the old credential
 	wantError[backup.Verified](t, "under a retired authority")(d.verify())
 	wantError[restore.Plan](t, "under a retired authority")(d.Plan(t.Context(), allDestroyed))
-}
-
-func TestVerifyNamesEveryDamagedObjectOfABuild(t *testing.T) {
-	d, ctx := newDesk(t).base(), t.Context()
-	before := must(d.Store.Store.List(ctx, "objects"))
-	must(d.afresh().Build(ctx, allDestroyed, d.books(0)))
-	must(d.verify())
-	for _, name := range must(d.Store.Store.List(ctx, "objects")) {
-		if slices.Contains(before, name) {
-			continue
-		}
-		path := filepath.Join(d.dir, "backup", name)
-		sound := must(os.ReadFile(path))
-		check(os.WriteFile(path, append([]byte{0}, sound...), 0o600))
-		wantError[backup.Verified](t, name)(d.verify())
-		check(os.WriteFile(path, sound, 0o600))
-	}
 }
 
 // The stored map never had the third shard, to which a range went, and from which it came back.

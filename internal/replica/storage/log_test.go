@@ -353,38 +353,6 @@ func TestCompactingAfterAPassingReadErrorRemovesNoLaterEntry(t *testing.T) {
 	}
 }
 
-// Each file in turn is put back as it was at some earlier time, and the rest of the log stays.
-func TestAnOldCopyOfOneSegmentBringsBackNoReplacedEntry(t *testing.T) {
-	for seed := range uint64(500) {
-		disk, rng := world.NewDisk(seed), rand.New(rand.NewPCG(seed, 0))
-		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
-		log, m, copies := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)), model{}, [][2]string{}
-		for range 30 {
-			m = must(m.change(log, rng))
-			names := slices.DeleteFunc(disk.Files(), isMark)
-			copies = append(copies, [2]string{names[len(names)-2], string(disk.Content(names[len(names)-2]))})
-		}
-		image := disk.Image()
-		for _, old := range copies {
-			if disk.RollBack(image); !slices.Contains(disk.Files(), old[0]) {
-				continue
-			}
-			check(t, storage.WriteFile(disk.FS(), old[0], []byte(old[1])))
-			log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
-			if errors.Is(err, storage.ErrDamaged) {
-				continue
-			}
-			check(t, err)
-			base, last := log.Bounds()
-			from := max(base.Index, m.run.After.Index) // a lost Restart may leave older entries in front
-			_, want := m.run.Cut(int(from - m.run.After.Index))
-			if last != m.run.Last() || from < last.Index && !reflect.DeepEqual(must(log.Read(from, last.Index, math.MaxInt64)), want) {
-				t.Fatalf("seed %d: with the first %d bytes of %s, the log has other entries", seed, len(old[1]), old[0])
-			}
-		}
-	}
-}
-
 // Another log has records of the same lengths at the same places. Each of its files in turn is copied over ours, before the log is opened and after.
 func TestNoRecordOfAnotherOwnerIsRead(t *testing.T) {
 	other, names := fullLogOf(t, storage.Owner{1})

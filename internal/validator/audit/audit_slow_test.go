@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,13 @@ func TestTheAuditorOfSeventyShardsHandlesFewFrames(t *testing.T) {
 	took := r.audit(caller)
 	if perSecond := float64(frames) / took.Seconds(); perSecond > 15_000 || took > 2*time.Second {
 		t.Errorf("it took %v, with %.0f frames a second", took, perSecond)
+	}
+}
+
+func TestSharedAuditIsReadTwiceAndEvenlyAtFourSites(t *testing.T) {
+	r := newRig(t)
+	r.audit(layout.Nodes(protocol.Validator)...)
+	if half := r.viewBytes() / 2; !slices.Equal(slices.Sorted(slices.Values(r.bytesAt[:])), []int{0, half, half, half, half}) {
+		t.Errorf("the sites read %v bytes, of %d", r.bytesAt, r.viewBytes())
 	}
 }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"flag"
-	"slices"
 	"testing"
 	"time"
 
@@ -138,14 +137,6 @@ func (r *rig) kill(lost func(protocol.Node) bool) {
 		if lost(host.Node) {
 			host.Kill()
 		}
-	}
-}
-
-func TestSharedAuditIsReadTwiceAndEvenlyAtFourSites(t *testing.T) {
-	r := newRig(t)
-	r.audit(layout.Nodes(protocol.Validator)...)
-	if half := r.viewBytes() / 2; !slices.Equal(slices.Sorted(slices.Values(r.bytesAt[:])), []int{0, half, half, half, half}) {
-		t.Errorf("the sites read %v bytes, of %d", r.bytesAt, r.viewBytes())
 	}
 }
 

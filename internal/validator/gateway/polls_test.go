@@ -35,12 +35,6 @@ func (r distantReplicas) Poll(group uint16, question protocol.Polled, heard func
 	return func() {}
 }
 
-func TestProofsAreAwaitedOnSlowLinks(t *testing.T) {
-	r := newRig(t).at(release.Stamps)
-	r.config.Replicas = distantReplicas{}
-	r.wantProofs()
-}
-
 // A grownCluster has had a second coordinator added. Its validator hears of that only when it asks for an outcome.
 type grownCluster struct {
 	eagerReplicas

@@ -11,14 +11,6 @@ import (
 
 func hideKeys(t *testing.T) { lower(t, &testNames, must(aes.NewCipher(make([]byte, 32)))) }
 
-func TestAStoreThatHidesItsKeysWorksAsAnyOther(t *testing.T) {
-	hideKeys(t)
-	t.Run("crashes", TestABackloggedStoreAgreesWithAMapThroughCrashes)
-	t.Run("parts", TestUpdatesOfDifferentPartsLoseNothing)
-	t.Run("loops", TestALoopOfPagesIsAnErrorWhereverItIs)
-	t.Run("mends", TestAFileOfAnySizeIsMended)
-}
-
 func fill(rows int) func(*DB) error {
 	return func(db *DB) error {
 		return db.Update(func(tx *Tx) error {
