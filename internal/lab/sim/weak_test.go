@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package sim
 
@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Bugs 63 and 1343. A weak site looks sound while it only follows.
+// Bugs 63 and 1343.
 func TestAWeakSiteIsNotHandedTheLeadAgain(t *testing.T) {
 	stage(t, setting{load: peakLoad, processors: true}, func(s scene) {
 		group := s.cluster.groups[0]
