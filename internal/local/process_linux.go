@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,11 +44,18 @@ func usageOf(pid int) (Usage, error) {
 	}, nil
 }
 
+// firstCores returns the cores that this program had before it was first confined.
+var firstCores = sync.OnceValues(func() (cores unix.CPUSet, err error) {
+	err = unix.SchedGetaffinity(0, &cores)
+	return cores, err
+})
+
 func confine(pid, cores int) error {
-	var allowed, kept unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	allowed, err := firstCores()
+	if err != nil {
 		return err
 	}
+	var kept unix.CPUSet
 	for core := 0; kept.Count() < min(cores, allowed.Count()); core++ {
 		if allowed.IsSet(core) {
 			kept.Set(core)

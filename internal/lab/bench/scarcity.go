@@ -60,7 +60,10 @@ func (l *Local) newFlood(c *local.Cluster, beside *run) *flood {
 func (f *flood) prepareBoth(ctx context.Context) error {
 	issue := func(to *run, name string) error {
 		to.Credentials = append(to.Credentials, f.cluster.CredentialPath(protocol.Provider, name))
-		_, err := f.local.Kestrel(ctx, "credential", "issue", "provider", name)
+		if _, err := f.local.Kestrel(ctx, "credential", "issue", "provider", name); err != nil {
+			return err
+		}
+		_, err := f.local.Kestrel(ctx, "credential", "limit", name, "0")
 		return err
 	}
 	err := issue(&f.run, "flooder")

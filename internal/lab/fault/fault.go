@@ -62,6 +62,18 @@ func MachineOf(seed uint64, layout protocol.Layout) Machine {
 // Runs reports whether a node is on this machine of its site.
 func (m Machine) Runs(node protocol.Node) bool { return Machine(node.Group%2) == m }
 
+// Machines sorts nodes by the site and machine that run them, and leaves out a machine that runs none.
+func Machines(nodes []protocol.Node) (machines [][]protocol.Node) {
+	for site := range protocol.Site(protocol.Sites) {
+		for machine := range Machine(2) {
+			if run := slices.DeleteFunc(slices.Clone(nodes), func(n protocol.Node) bool { return n.Site != site || !machine.Runs(n) }); len(run) > 0 {
+				machines = append(machines, run)
+			}
+		}
+	}
+	return machines
+}
+
 // CutsPartly reports whether [PartialCut] at two sites parts two nodes. The first site is cut off from m.
 func (m Machine) CutsPartly(first, second protocol.Site, a, b protocol.Node) bool {
 	cuts := func(at, other protocol.Node) bool {
@@ -87,7 +99,7 @@ const (
 	RobbedTwoSites Kind = "robbed-two-sites" // [TwoSites], while the machine that will then lead most is robbed.
 	RobbedSome     Kind = "robbed-some"      // One machine in ten is robbed, and at least one. They are drawn afresh every 10 s.
 	Overload       Kind = "overload"         // Three times the rate comes due.
-	HalfCores      Kind = "half-cores"       // Every machine's nodes lose half its cores.
+	HalfCores      Kind = "half-cores"       // Every machine loses half its cores.
 	Flood          Kind = "flood"            // One more provider, which has no limit, sends three times what all the others do.
 )
 
@@ -97,6 +109,16 @@ const (
 	OverloadFactor = 3
 	// RedrawEvery is how long the same machines are robbed under [RobbedSome].
 	RedrawEvery = 10 * time.Second
+)
+
+// The bounds under the faults in [Scarcity].
+const (
+	// No payment may wait longer under [Robbed] or [RobbedSome], and none but the flood's own under [Flood].
+	RobbedWait, FloodWait = 1200 * time.Millisecond, time.Second
+	// LeastShare is how much of the most that it could settle a cluster must, under [Overload] and [HalfCores] and until their backlog is gone.
+	LeastShare = 0.9
+	// MostChecks is how often, on average, a confirmed payment may be verified, and how often stamped.
+	MostChecks = 1.15
 )
 
 // DrawRobbed chooses which of so many machines are robbed next under [RobbedSome].

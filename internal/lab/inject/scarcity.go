@@ -48,21 +48,9 @@ func (in *Injector) robSome(ctx context.Context, f fault.Fault, random *rand.Ran
 	}, func() (on, off time.Duration) { return fault.RedrawEvery, 0 })
 }
 
-// machinesOf sorts nodes by the [fault.Machine] that runs them.
-func machinesOf(nodes []protocol.Node) (machines [][]protocol.Node) {
-	for site := range protocol.Site(protocol.Sites) {
-		for machine := range fault.Machine(2) {
-			if run := slices.DeleteFunc(slices.Clone(nodes), func(n protocol.Node) bool { return n.Site != site || !machine.Runs(n) }); len(run) > 0 {
-				machines = append(machines, run)
-			}
-		}
-	}
-	return machines
-}
-
-func (in *Injector) halveCores(t Target) (end func()) {
+func (in *Injector) halveCores() (end func()) {
 	confine := func(cores int) {
-		if err := in.Cluster.Confine(cores, t.Nodes...); err != nil {
+		if err := in.Cluster.Confine(cores); err != nil {
 			in.Fail(err)
 		}
 	}
