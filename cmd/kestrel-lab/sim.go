@@ -53,6 +53,9 @@ The faults burst, noisy, one-port, outage and late-return have bounds of their o
 the cluster must recover from them without a relapse. The seed draws their size and the load.
 Without --fault, one seed in fifty is such a run.
 
+The faults robbed, robbed-two-sites, robbed-some, overload, half-cores and flood meet the payday peak,
+with links and cores as scarce as on real machines. Each has bounds of its own, and --size scales its length.
+
 With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12\n" +
 			"  kestrel-lab sim --fault burst --size 1 --load 0.4 --timeline",
@@ -67,7 +70,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
-	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, \"machine\" the three that strike one machine, and \"recovery\" the other five")
+	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, \"machine\" the three that strike one machine, \"recovery\" the five of recovery, and \"scarcity\" the other six")
 	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off, also in CI's
 	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
 	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
@@ -94,7 +97,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if o.seeds < 1 {
 		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
 	}
-	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.OfPartOfASite, fault.Recovery); o.Fault != "" && !slices.Contains(known, o.Fault) {
+	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.OfPartOfASite, fault.Recovery, fault.Scarcity); o.Fault != "" && !slices.Contains(known, o.Fault) {
 		return fmt.Errorf("--fault is %q: give one of %v", o.Fault, known)
 	}
 	for _, name := range o.with {

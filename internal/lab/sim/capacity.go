@@ -30,11 +30,13 @@ type capacity struct {
 	processors bool // are scarce, and the links are not
 	// validators is the rate at which they can verify. Quick ones pass a burst on whole.
 	validators float64
+	// twoSites is as in a [plan].
+	twoSites bool
 }
 
 func drawCapacity(r *rand.Rand, rate float64) capacity {
 	layout := protocol.Layout{Validators: 1, Checkers: 2, Coordinators: pick(r, 1, 2), Shards: pick(r, 2, 2, 3), PartBits: 6}
-	c := capacity{rate, layout, r.IntN(3) == 0, spareFactor * rate}
+	c := capacity{rate: rate, layout: layout, processors: r.IntN(3) == 0, validators: spareFactor * rate}
 	if !c.processors && r.IntN(3) > 0 {
 		c.validators *= 4
 	}
@@ -54,7 +56,7 @@ func (c capacity) plan() plan {
 	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
 	p := timedPlan(true)
 	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
-	p.verifiedRate, p.shrinkage = c.validators, realCapacity/c.rate
+	p.verifiedRate, p.shrinkage, p.twoSites = c.validators, realCapacity/c.rate, c.twoSites
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
 	p.replica.LogBytes, p.replica.ChunkBytes, p.replica.TransferBytesPerSecond = shrunk(512<<20), shrunk(512<<10), shrunk(256<<20)
 	p.coordinator.BatchBytes, p.coordinator.Payments = shrunk(512<<10), shrunk(1<<19)
@@ -114,9 +116,19 @@ func (c capacity) impose(cluster *cluster) {
 	if c.processors {
 		links, processors = processors, links
 	}
+	d.imposeOnLinks(cluster, links)
+	d.imposeOnProcessors(cluster, processors)
+}
+
+// imposeOnLinks lets each site send a multiple of the demand.
+func (d demand) imposeOnLinks(cluster *cluster, links int) {
 	for _, uplink := range cluster.uplinks {
 		uplink.BytesPerSecond, uplink.DropsStale = links*d.siteBytes, true
 	}
+}
+
+// imposeOnProcessors lets each replica do a multiple of the demand.
+func (d demand) imposeOnProcessors(cluster *cluster, processors int) {
 	for _, n := range cluster.nodes {
 		n.BacklogFrames = backlogFrames
 		if role := n.Node.Role; role.HasLog() {
@@ -126,6 +138,7 @@ func (c capacity) impose(cluster *cluster) {
 }
 
 func (c capacity) lift(cluster *cluster) {
+	cluster.plan.stampedRate = 0
 	for _, uplink := range cluster.uplinks {
 		uplink.Remove()
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
@@ -21,7 +22,14 @@ func (c *cluster) addChecker(name protocol.Node) *node {
 	g, config := c.genesis, checker.Config{Self: name}
 	binary.LittleEndian.PutUint64(config.Key[:], c.Rand.Uint64())
 	v := verify.NewChecker(g.network, g.issuer, g.keys)
+	var n *node
 	config.Verifiers = []checker.Verifier{func(payments [][]byte, _ int) (swaps []protocol.Swap, passed []bool) {
+		for _, raw := range payments {
+			c.checks.of(raw).stamped++
+		}
+		if c.plan.stampedRate > 0 {
+			n.Spend(times(time.Second, float64(len(payments))/c.plan.stampedRate))
+		}
 		v.AddAll(payments, func(_ int, r *verify.Reduced) bool {
 			if passed = append(passed, r.Err == nil); r.Err == nil {
 				swaps = append(swaps, r.Swap)
@@ -31,7 +39,8 @@ func (c *cluster) addChecker(name protocol.Node) *node {
 		return swaps, passed
 	}}
 	boot := func(e env.Env, _ storage.FS) (env.Process, error) { return checker.New(e, config), nil }
-	return c.add(c.newNode(name, boot, c.hostNamed(name)))
+	n = c.newNode(name, boot, c.hostNamed(name))
+	return c.add(n)
 }
 
 // addWithoutLog adds a validator or a checker.

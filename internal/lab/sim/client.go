@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/money"
 )
 
 // A client is one provider's. Package sender makes all its decisions, as in the real one. This gives
@@ -85,7 +86,7 @@ func (c *client) serial() string {
 }
 
 // send keeps a payment until it has a final answer. It tells heard of every answer, and then done of that one.
-func (c *client) send(raw []byte, swap *protocol.Swap, heard func(*world.Host, protocol.Answer), done func()) {
+func (c *client) send(raw []byte, ref money.Ref, swap *protocol.Swap, heard func(*world.Host, protocol.Answer), done func()) {
 	c.swaps[&raw[0]] = swap
 	observe := func(r api.Result) {
 		if r.Reason == api.Reason_REASON_RATE_LIMITED { // the only answer that the gateway alone gives
@@ -94,7 +95,12 @@ func (c *client) send(raw []byte, swap *protocol.Swap, heard func(*world.Host, p
 		}
 		heard(c.from, protocol.Answer(slices.Index(intake.Reasons[:], r.Reason)))
 	}
-	c.inbox = append(c.inbox, sender.NewPayment(raw, c.world.Now(), sender.Never, func(api.Result) { done() }, observe))
+	p := sender.NewPayment(raw, c.world.Now(), sender.Never, func(api.Result) { done() }, observe)
+	if c.cluster.plan.twoSites {
+		p.NeedTwoSites()
+		p.AskBy(ref)
+	}
+	c.inbox = append(c.inbox, p)
 }
 
 func (c *client) tick() {

@@ -130,6 +130,10 @@ func (g *gateway) screen(j *intake.Job) {
 		j.Shed()
 		return
 	}
+	if q, asks := j.Request.(*questions); asks {
+		g.ask(j, q)
+		return
+	}
 	r := j.Request.(*request)
 	for i := j.From; i < j.To; i++ {
 		switch refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); {
@@ -149,6 +153,7 @@ func (g *gateway) submit() {
 	for i, t := range tickets {
 		g.queue.Await(t.job, int(t.job.Price(t.index)))
 		swaps[i] = *t.request().swaps[t.index]
+		g.cluster.checks.of(t.request().payments[t.index]).verified++
 	}
 	g.batch = nil
 	age := func(t ticket) time.Duration { return t.request().age + g.cluster.wall().Sub(t.job.Arrived) }

@@ -29,6 +29,9 @@ type load struct {
 	rate         float64 // payments a second
 	paymentBytes int
 	stopped      bool
+	// flooder, if set, is the provider that sends only the payments of [load.flood].
+	flooder  *client
+	flooding bool // the payment that is being made is one of those
 	// settled, if set, is told of each payment as it gets its final answer.
 	settled func(swap *protocol.Swap, wait time.Duration)
 
@@ -37,6 +40,8 @@ type load struct {
 	waiting     int
 	ended       []time.Duration // the waits that have ended since the timeline last took them
 	longest     time.Duration
+	confirmed   int  // payments so far, a flood's too
+	refusals    int  // answers of "try again", but for a flood's
 	unconfirmed int  // payments whose final answer was not "confirmed"
 	exhausted   bool // a payment could not be made, because every coin was in one that waits
 }
@@ -104,6 +109,28 @@ func (l *load) end(w *wait) {
 	}
 }
 
+// flood has the flooder send payments at a rate, as long as fewer than most of them wait. Their waits are not recorded.
+func (l *load) flood(rate float64, most int) (stop func()) {
+	stopped, waiting := false, 0
+	l.run.every(times(time.Second, 1/rate), func() bool {
+		if !stopped && waiting < most {
+			waiting, l.flooding = waiting+1, true
+			l.run.traffic.generator.Start(workload.Named["pairs"], time.Time{}, func(*workload.Action) { waiting-- })
+			l.flooding = false
+		}
+		return !stopped
+	})
+	return func() { stopped = true }
+}
+
+// besideFlooder returns the provider of the payment that is being made.
+func (l *load) besideFlooder() workload.Caller {
+	if l.flooding {
+		return workload.Caller(l.flooder.home)
+	}
+	return workload.Caller((int(l.flooder.home) + 1 + l.run.Rand.IntN(protocol.Sites-1)) % protocol.Sites)
+}
+
 // oldestDue returns when the oldest payment that has no answer came due.
 func (l *load) oldestDue() time.Duration {
 	if len(l.open) == 0 {
@@ -136,7 +163,18 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 	})
 	l.paymentBytes = max(l.paymentBytes, len(p.Raw))
 	sentAt := l.run.Now()
-	l.provider.sendByClient(from, p, &swap, heard, func(answer check.Answer) {
+	if l.flooder != nil {
+		from = l.besideFlooder()
+	}
+	flooding := l.flooding
+	l.provider.sendByClient(from, p, &swap, func(answer check.Answer) {
+		if heard(answer); answer == check.TryAgain && !flooding {
+			l.refusals++
+		}
+	}, func(answer check.Answer) {
+		if answer == check.Confirmed {
+			l.confirmed++
+		}
 		if l.settled != nil {
 			l.settled(&swap, l.run.Now()-sentAt)
 		}

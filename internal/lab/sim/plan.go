@@ -35,6 +35,10 @@ type plan struct {
 	// If verifiedRate is set, payments go by real clients, to validators that together can verify
 	// so many in a second. The clients' limits are production's, divided by shrinkage.
 	verifiedRate, shrinkage float64
+	// stampedRate, if set, is how many payments each checker can stamp in a second.
+	stampedRate float64
+	// twoSites has those clients want a second site's word for each answer, and ask for it, as a program's do.
+	twoSites bool
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.

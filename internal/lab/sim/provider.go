@@ -159,7 +159,7 @@ func (p *provider) sendByClient(from workload.Caller, payment *workload.Payment,
 	if from >= 0 {
 		c = p.clients[from%protocol.Sites]
 	}
-	c.send(payment.Raw, swap, func(v *world.Host, a protocol.Answer) {
+	c.send(payment.Raw, payment.Ref, swap, func(v *world.Host, a protocol.Answer) {
 		latest = p.translate(payment, v, a)
 		heard(latest)
 	}, func() { done(latest) })

@@ -49,6 +49,9 @@ type Recovery struct {
 	Doubt time.Duration
 	// Backlog is how long after the fault's end the backlog was gone.
 	Backlog time.Duration
+	// These are for the faults of [fault.Scarcity]. Settled and SettledAfter are shares of the most that the cluster could settle,
+	// during the fault and until its backlog was gone. Verified and Stamped are how often a payment was.
+	Settled, SettledAfter, Verified, Stamped float64
 	// Missed lists the bounds that were missed. Unlike other violations, they let the run go on to check the other promises.
 	Missed []string
 }
@@ -58,6 +61,10 @@ func (r *Recovery) setting() string {
 }
 
 func (r *Recovery) String() string {
+	if slices.Contains(fault.Scarcity, r.Fault) {
+		return fmt.Sprintf("%s: %d evictions, %d elections, longest wait %.2f s, settled %.2f and then %.2f, backlog %.0f s, verified %.2f and stamped %.2f times",
+			r.Fault, r.Evictions, r.Elections, r.LongestWait.Seconds(), r.Settled, r.SettledAfter, r.Backlog.Seconds(), r.Verified, r.Stamped)
+	}
 	return fmt.Sprintf("%s: %d evictions, %d elections, longest wait %.1f s, doubt %.1f s, backlog %.0f s",
 		r.setting(), r.Evictions, r.Elections, r.LongestWait.Seconds(), r.Doubt.Seconds(), r.Backlog.Seconds())
 }
@@ -122,6 +129,12 @@ func (c *recovery) mostWaiting() int {
 }
 
 func (c *recovery) play() {
+	c.playThrough(map[fault.Kind]func(){
+		fault.Burst: c.burst, fault.Noisy: c.noisy, fault.OnePort: c.onePort, fault.Outage: c.outage, fault.LateReturn: c.lateReturn,
+	}[c.figures.Fault])
+}
+
+func (c *recovery) playThrough(trouble func()) {
 	r := c.run
 	r.cluster.start()
 	r.Run(r.plan.warmUp)
@@ -131,9 +144,7 @@ func (c *recovery) play() {
 	r.Run(time.Second + r.Between(0, time.Second))
 
 	r.history.Majority(check.Uncertain)
-	map[fault.Kind]func(){
-		fault.Burst: c.burst, fault.Noisy: c.noisy, fault.OnePort: c.onePort, fault.Outage: c.outage, fault.LateReturn: c.lateReturn,
-	}[c.figures.Fault]()
+	trouble()
 
 	c.figures.Evictions, c.figures.Elections = c.timeline.changes()
 	c.figures.LongestWait = c.load.longestWait()

@@ -43,7 +43,7 @@ type submitCall struct {
 }
 
 func sizeOf(batch *api.SubmitStreamRequest) int {
-	bytes := len(batch.Padding)
+	bytes := len(batch.Padding) + len(batch.Refs)
 	for _, raw := range batch.Payments {
 		bytes += len(raw)
 	}
@@ -57,6 +57,9 @@ func (c *submitCall) HasRoom() bool {
 
 // Send implements [sender.Link].
 func (c *submitCall) Send(batch *api.SubmitStreamRequest) {
+	for _, raw := range batch.Payments {
+		c.client.cluster.checks.of(raw).noteSent(c.client.world.Now())
+	}
 	c.unsent, c.batches, c.bytes = append(c.unsent, batch), c.batches+1, c.bytes+sizeOf(batch)
 	c.client.transmit()
 }
@@ -108,6 +111,10 @@ func (c *submitCall) read() {
 		}
 		batch := c.unread[0]
 		c.batches, c.bytes = c.batches-1, c.bytes-sizeOf(batch)
+		if len(batch.Refs) > 0 {
+			c.readQuestions(batch)
+			continue
+		}
 		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs)}
 		for _, raw := range batch.Payments {
 			r.swaps = append(r.swaps, c.client.swaps[&raw[0]])
@@ -148,6 +155,7 @@ func (c *submitCall) respond() {
 	response := new(api.SubmitStreamResponse)
 	c.outbox.DrainTo(response)
 	response.BatchClosesInUs = uint32(c.gateway.queue.UntilClose(c.gateway.cluster.wall()).Microseconds())
+	response.TakesRefs = c.gateway.cluster.plan.twoSites
 	c.respondedAt = c.client.world.Now()
 	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {

@@ -1,0 +1,29 @@
+//go:build long && findings
+
+package sim
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/fault"
+)
+
+// These are bug 3300.
+
+func TestARobbedLeaderDelaysNoPaymentForLong(t *testing.T) { requireBounds(t, fault.Robbed, 3) }
+
+func TestRobbedMachinesDelayNoPaymentForLong(t *testing.T) { requireBounds(t, fault.RobbedSome, 3) }
+
+func TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds(t *testing.T) {
+	requireBounds(t, fault.RobbedTwoSites, 3)
+}
+
+func TestAnOverloadedClusterSettlesWhatItsLinksCarry(t *testing.T) {
+	requireBounds(t, fault.Overload, 1)
+}
+
+func TestAClusterWithHalfItsCoresSettlesWhatTheyCarry(t *testing.T) {
+	requireBounds(t, fault.HalfCores, 2)
+}
+
+func TestAProviderThatFloodsDelaysNoOther(t *testing.T) { requireBounds(t, fault.Flood, 2) }
