@@ -597,6 +597,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
 | [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
+| [3300](3300-scarcity-collapses-the-cluster.md) | A slow machine or too much load is answered with less work and with elections | open |
 | [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
 | [3501](3501-a-plan-has-one-coin-too-many.md) | A restore's plan has one coin more than the cluster had | not a bug |
 | [3600](3600-dead-bank-stops-receipts.md) | One dead bank stops the receipts for all others | mended |
