@@ -27,6 +27,6 @@ A weak site looks sound while it only follows. So it is handed the lead again, a
 
 Nobody has attacked the fix yet.
 
-## The expected failure
+## 2027-01-10
 
-`TestAWeakSiteIsNotHandedTheLeadAgain`.
+Replicas now compare their machines' speeds, also while they follow. That replaces the fix above and mends what was left: `TestAWeakSiteIsNotHandedTheLeadAgain` passes.
