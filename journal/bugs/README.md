@@ -328,10 +328,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [818](818-old-key-unpays-the-outcomes.md) | A refused list calls lines unpaid that a later one has paid | mended |
 | [819](819-unfinished-list-holds-up-others.md) | A list that cannot finish holds up every later one | mended |
 | [830](830-ditto-marks-drop-payees.md) | Ditto marks drop payees from a list | mended |
-| [831](831-comma-splits-an-amount.md) | An unquoted `1,250.00` is paid as 1.00 | mended in part |
+| [831](831-comma-splits-an-amount.md) | An unquoted `1,250.00` is paid as 1.00 | mended |
 | [832](832-wrong-column-is-paid.md) | Another column is taken for the amount | mended |
 | [833](833-no-note-is-kept.md) | A wallet that can keep no note pays twice after its directory is put back | mended |
-| [834](834-former-issuer-is-paid.md) | A payment to a former issuer is confirmed, and no wallet can spend it | mended in part |
+| [834](834-former-issuer-is-paid.md) | A payment to a former issuer is confirmed, and no wallet can spend it | mended, for the wallet |
 | [835](835-bare-ref-is-called-rejected.md) | `kestrel payment` calls a mistyped ref rejected | mended |
 | [836](836-order-booked-early.md) | An order is booked at its first submission | mended |
 | [837](837-pay-mjs-says-unpaid.md) | `pay.mjs` exits with "not paid" for a confirmed payment | mended |
@@ -344,7 +344,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [844](844-decimals-taken-for-minor-units.md) | The service takes "25.00" for 25 minor units | mended |
 | [845](845-small-answers-of-the-service.md) | Five small wrong answers of the service | mended |
 | [846](846-mirror-returns.md) | A mirror that returns after a restore without it pays and sells twice | mended in part |
-| [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | mended for `keyVersion` in JSON |
+| [847](847-missing-index-means-zero.md) | `Coins` answers about another coin if a question leaves out `index` or `keyVersion` | mended |
 | [848](848-receipt-url-changes.md) | `Pay` says "delivering" for a new `receiptUrl`, and never posts there | mended |
 | [849](849-stale-service-swallows-receipts.md) | A stale service takes receipts that its latest copy never gets | mended |
 | [850](850-late-after-a-restore.md) | After a restore, a request that was paid in time is called late | mended in part |
@@ -372,7 +372,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [885](885-small-faults-of-jobs-and-bundles.md) | Small faults of jobs and bundles | mended |
 | [886](886-a-new-disk-loses-the-choice-of-anchors.md) | A new disk loses the choice of anchors | mended |
 | [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
-| [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended, for a client that has a disk |
+| [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended |
 | [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
 | [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended in part |
 | [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
@@ -391,7 +391,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
 | [1002](1002-lists-begun-in-an-outage.md) | Two lists that began in an outage both pay their shared lines | mended |
 | [1003](1003-give-up-pays-the-list.md) | Giving a list up pays it | mended |
-| [1004](1004-edited-list-under-a-new-key.md) | A program's edited copy of an unfinished list pays again | mended in part |
+| [1004](1004-edited-list-under-a-new-key.md) | A program's edited copy of an unfinished list pays again | mended |
 | [1005](1005-last-months-receipts.md) | The file of outcomes has an earlier list's receipts | mended |
 | [1006](1006-token-taken-during-its-release.md) | A token is taken while the same wallet releases it | mended |
 | [1007](1007-list-is-called-unpaid.md) | A list is said to have no payment | mended |
@@ -490,9 +490,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1428](1428-old-store-looks-back-a-day.md) | A copy from before the upgrade looks back only a day for marks | mended |
 | [1429](1429-crash-leaves-no-mark.md) | A sale gets no mark if the wallet is killed just after it | mended |
 | [1430](1430-rejected-order-settles.md) | A rejected order settles after a restore | mended |
-| [1431](1431-clock-step-upsets-the-marks.md) | A step of the host's clock makes a store stale, or ends its marks | mended in part |
+| [1431](1431-clock-step-upsets-the-marks.md) | A step of the host's clock makes a store stale, or ends its marks | mended |
 | [1432](1432-second-list-waits-and-pays.md) | A second try at a list waits for the first, and then pays it all again | mended |
-| [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended in part |
+| [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended |
 | [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended in part |
 | [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended in part |
 | [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | partly mended |
@@ -598,6 +598,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
 | [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
 | [3300](3300-scarcity-collapses-the-cluster.md) | A slow machine or too much load is answered with less work and with elections | open |
+| [3400](3400-null-makes-a-choice.md) | `"dryRun": null` pays the list | mended |
+| [3401](3401-journals-name-is-not-durable.md) | The client's journal overlooks a failed sync of its directory | mended |
 | [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
 | [3501](3501-a-plan-has-one-coin-too-many.md) | A restore's plan has one coin more than the cluster had | not a bug |
 | [3600](3600-dead-bank-stops-receipts.md) | One dead bank stops the receipts for all others | mended |
