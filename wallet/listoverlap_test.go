@@ -20,25 +20,6 @@ func linesOf(amounts ...uint64) (list []wallet.Payee) {
 	return list
 }
 
-func TestOfTwoListsThatBeganInAnOutageOnlyOnePaysTheirSharedLines(t *testing.T) {
-	for _, keyOf := range []func([]wallet.Payee) string{wallet.ContentsKey, wallet.ListDigest} {
-		for first, left := range []uint64{88, 81} {
-			l, ctx, lists := newLedger(), t.Context(), [][]wallet.Payee{linesOf(5, 6), linesOf(5, 6, 7)}
-			w := funded(t, l, 100)
-			pay := func(n int) error { return errorOf(w.PayList(ctx, l, lists[n], wallet.WithKey(keyOf(lists[n])))) }
-			l.before = away
-			wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrPending) // which holds the only coin
-			wantErrorIs(t, pay(0), wallet.ErrPending)
-			wantErrorIs(t, pay(1), wallet.ErrPending)
-			l.before = nil
-			check(w.Resume(ctx, l))
-			check(pay(first))
-			wantErrorIs(t, pay(1-first), wallet.ErrConflict)
-			wantSpendable(t, w, left)
-		}
-	}
-}
-
 func TestAProgramsEditedCopyOfAnUnfinishedListIsRefused(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), create(t)
 	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
@@ -48,9 +29,60 @@ func TestAProgramsEditedCopyOfAnUnfinishedListIsRefused(t *testing.T) {
 	for _, edited := range [][]wallet.Payee{linesOf(1, 2, 3, 5), linesOf(1, 2, 3, 4, 5, 6, 7, 8, 9), linesOf(2)} {
 		wantError(t, errorOf(w.PayList(ctx, l, edited, wallet.WithKey(wallet.ListDigest(edited)))), "unfinished list")
 	}
-	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
 	must(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages))
+	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
 	wantSpendable(t, w, 178)
+}
+
+func TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+	l.after = away
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages)), wallet.ErrPending)
+	l.after = nil
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("edited"))), wallet.ErrConflict)
+}
+
+func TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := newLedger(), t.Context()
+		w := funded(t, l, 100)
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wages)), wallet.ErrPending)
+		l.after = nil
+		check(w.Resume(ctx, l))
+		check(w.store.Close())
+		w = open(t, w.path)
+		for _, list := range [][]wallet.Payee{linesOf(1, 2), linesOf(1, 3)} {
+			wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("again"))), "unfinished list")
+		}
+		must(w.PayList(ctx, l, linesOf(1, 2), wages))
+		must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("next month")))
+		wantSpendable(t, w, 94)
+	})
+}
+
+func TestAnUnfinishedListIsKnownThoughEveryLineIsEditedUntilItIsGivenUpByItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), create(t)
+		w.receiveAll(t, l, l.give(w.Address(), 2, 100))
+		edited := func() error {
+			return errorOf(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 7, Reference: "May"}}, wallet.WithKey("again")))
+		}
+		giveUp := func(key wallet.PayOption) error { return errorOf(w.PayList(ctx, l, nil, key, wallet.GiveUp())) }
+		l.after = away
+		wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wages)), wallet.ErrPending)
+		l.after = nil
+		wantError(t, edited(), "unfinished list")
+		must(w.PayList(ctx, l, []wallet.Payee{{To: money.GenerateKey().Owner(), Amount: 1}}, wallet.WithKey("another payee")))
+		wantError(t, giveUp(wallet.WithKey("unknown")), "no list has been begun")
+		wantErrorIs(t, giveUp(wages), wallet.ErrPending)
+		check(w.Resume(ctx, l))
+		wantError(t, edited(), "unfinished list")
+		check(giveUp(wages))
+		check(edited())
+		wantSpendable(t, w, 189)
+	})
 }
 
 // A watchedLedger calls a function whenever the wallet looks at its terms.
@@ -99,20 +131,6 @@ func TestAListsKeyIsNotSaidToHaveNoPayment(t *testing.T) {
 
 func TestAForgottenListIsNotSaidToHavePaidNoLine(t *testing.T) {
 	wantErrorIs(t, errorOf(fromPhrase(t, newLedger()).ListProgress("list")), wallet.ErrMaybePaid)
-}
-
-func TestAnUnfinishedListIsKnownThoughMostOfItsAmountsAreCorrected(t *testing.T) {
-	l, ctx, w := newLedger(), t.Context(), create(t)
-	w.receiveAll(t, l, l.give(w.Address(), 2, 100))
-	first, corrected := linesOf(1, 2, 3, 4), linesOf(1, 5, 6, 7)
-	for i := range first {
-		first[i].To = money.GenerateKey().Owner()
-		corrected[i].To = first[i].To
-	}
-	l.after = away
-	wantErrorIs(t, errorOf(w.PayList(ctx, l, first, wages)), wallet.ErrPending)
-	l.after = nil
-	wantError(t, errorOf(w.PayList(ctx, l, corrected, wallet.WithKey("again"))), "unfinished list")
 }
 
 func TestASecondTryAtAListDoesNotWaitUntilTheFirstHasPaid(t *testing.T) {
