@@ -991,7 +991,10 @@ type SubmitStreamResponse struct {
 	// payments shortens their wait by sending them just before then.
 	BatchClosesInUs uint32 `protobuf:"varint,4,opt,name=batch_closes_in_us,json=batchClosesInUs,proto3" json:"batch_closes_in_us,omitempty"`
 	// The validator takes refs.
-	TakesRefs     bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
+	TakesRefs bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
+	// While the cluster is short of room: how many payments, not counting refs, the stream may have carried in all.
+	// Keep further ones until a later response allows them, or they may be refused. 0 is no bound.
+	Credit        uint64 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1062,13 @@ func (x *SubmitStreamResponse) GetTakesRefs() bool {
 		return x.TakesRefs
 	}
 	return false
+}
+
+func (x *SubmitStreamResponse) GetCredit() uint64 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 // Ref names a payment. The server derives the id from it.
@@ -1796,14 +1806,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
-	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xc6\x01\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xde\x01\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x04R\breceived\x12+\n" +
 	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\x12\x1d\n" +
 	"\n" +
-	"takes_refs\x18\x05 \x01(\bR\ttakesRefs\"5\n" +
+	"takes_refs\x18\x05 \x01(\bR\ttakesRefs\x12\x16\n" +
+	"\x06credit\x18\x06 \x01(\x04R\x06credit\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +

@@ -96,9 +96,19 @@ func (in *intake) watchHeld() {
 				kept = append(kept, ask.Ref)
 			} else {
 				held.askers.Delete(ask.Tag.Key())
-				in.answerSoon(ask.question)
+				in.giveUpHold(ask.question)
 			}
 		}
 		held.add(ask.question, kept, in.now)
+	}
+}
+
+// giveUpHold answers a question whose payment has not come. In a backlog that has probably been refused,
+// and a place in the log for each such question would take the room of the payments that were not.
+func (in *intake) giveUpHold(q question) {
+	if in.hasBacklog() {
+		in.reply(q.waiter, q.Ref, protocol.Overloaded)
+	} else {
+		in.answerSoon(q)
 	}
 }

@@ -156,6 +156,7 @@ func (c *submitCall) respond() {
 	c.outbox.DrainTo(response)
 	response.BatchClosesInUs = uint32(c.gateway.queue.UntilClose(c.gateway.cluster.wall()).Microseconds())
 	response.TakesRefs = c.gateway.cluster.plan.twoSites
+	response.Credit = c.gateway.queue.CreditOf(c.flow, c.gateway.cluster.wall())
 	c.respondedAt = c.client.world.Now()
 	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {

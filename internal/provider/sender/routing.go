@@ -259,13 +259,13 @@ func upTo(random Random, d time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(d)))
 }
 
-// pick returns the least busy stream of those that are wanted, have room for a batch, and lag by no
+// pick returns the least busy stream of those that are wanted, have room and credit for a batch, and lag by no
 // more than slack beyond what is usual. If there is none it returns nil.
 func (r *router) pick(slack time.Duration, wanted func(*Stream) bool) (best *Stream) {
 	first := int(r.random.Int64N(int64(len(r.streams) + 1))) // breaks ties
 	for i := range r.streams {
 		s := r.streams[(first+i)%len(r.streams)]
-		if wanted(s) && s.canSend(r.now) && r.excess(s) <= slack && (best == nil || s.unanswered < best.unanswered) {
+		if wanted(s) && s.canSend(r.now) && s.creditLeft() > 0 && r.excess(s) <= slack && (best == nil || s.unanswered < best.unanswered) {
 			best = s
 		}
 	}

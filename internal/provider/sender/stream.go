@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ type Stream struct {
 	transit   transit
 	padded    bool
 	takesRefs bool
+	// The validator's credit bounds how many payments the stream carries in all, unless it is zero.
+	carried, credit uint64
 
 	copies            []sentCopy // from the oldest unanswered copy on
 	first             uint64     // the number of copies[0]
@@ -68,10 +71,18 @@ func (s *Stream) overtaken() bool {
 
 func (s *Stream) canSend(now time.Duration) bool { return s.inTouch(now) && s.link.HasRoom() }
 
+// creditLeft returns how many more payments the validator has room for.
+func (s *Stream) creditLeft() int {
+	if s.credit == 0 {
+		return math.MaxInt
+	}
+	return int(min(s.credit-min(s.credit, s.carried), math.MaxInt32))
+}
+
 // noteSent notes that a copy of p is being sent, and returns its number.
 func (s *Stream) noteSent(now time.Duration, p *Payment) uint64 {
 	s.copies = append(s.copies, sentCopy{p, now, false})
-	s.unanswered++
+	s.unanswered, s.carried = s.unanswered+1, s.carried+1
 	return s.first + uint64(len(s.copies)) - 1
 }
 
