@@ -28,7 +28,8 @@ func (in *intake) noteSent(w waiter, m *protocol.Submit) {
 		in.grants[w].sent = m.Sent
 	}
 	if len(m.Uses) > 0 {
-		in.grants[w].uses, in.grants[w].usesAt = m.Uses, in.now
+		g := &in.grants[w]
+		g.uses, g.usesAt, g.awaitsSums = m.Uses, in.now, true
 	}
 }
 
@@ -37,8 +38,9 @@ type grant struct {
 	sent  int64 // see [protocol.Submit.Sent]
 	limit int64 // see [protocol.Answers.Credit]
 
-	uses   []protocol.Use
-	usesAt time.Duration
+	uses       []protocol.Use
+	usesAt     time.Duration
+	awaitsSums bool
 }
 
 // grantCredit renews every validator's limit. While the windows hold payments back, that is done as each batch leaves.
@@ -57,14 +59,18 @@ func (in *intake) grantCredit() {
 	}
 }
 
-// busiest returns the sums of the uses that validators have lately told of.
-func (in *intake) busiest() (uses []protocol.Use) {
+// tellCredit puts a validator's limit in its answers. Each time that it has told of its providers' uses, it also hears the sums.
+func (in *intake) tellCredit(w waiter, m *protocol.Answers) {
+	own := &in.grants[w]
+	if m.Credit = min(max(own.limit, 0), protocol.MaxSent); !own.awaitsSums {
+		return
+	}
 	for _, g := range in.grants {
 		if in.now-g.usesAt < creditTime {
-			uses = append(uses, g.uses...)
+			m.Uses = append(m.Uses, g.uses...)
 		}
 	}
-	return protocol.Busiest(uses)
+	m.Uses, own.awaitsSums = protocol.Busiest(m.Uses), false
 }
 
 // shareOf returns how many bytes any validator may have waiting. Those that have about the most share what the others leave of the total.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -43,17 +44,11 @@ func (h *home) left() int64 {
 // countCredit renews what [Dispatcher.Credit] and [Dispatcher.EarlyRefusal] go by.
 func (d *Dispatcher) countCredit(now time.Duration) {
 	homes := d.known.Load().groups
-	silent := func(h *home) bool {
-		return now-h.credit.heardAt > timing.Stretch(timing.Repeat, 1, d.coordinators.RoundTrip(h.group))
-	}
-	allSilent := true
-	for _, h := range homes {
-		allSilent = allSilent && silent(h)
-	}
+	allSilent := !slices.ContainsFunc(homes, func(h *home) bool { return !d.silent(now, h) })
 	least := int64(unbounded)
 	for _, h := range homes {
 		left := h.left()
-		passedOver := left <= 0 && !allSilent && silent(h)
+		passedOver := left <= 0 && !allSilent && d.silent(now, h)
 		if h.refusing.Store(passedOver); !passedOver {
 			least = min(least, left)
 		}
@@ -73,11 +68,14 @@ func (d *Dispatcher) Compare(own []protocol.Use) []protocol.Use {
 	return nil
 }
 
-// passOnUses has the latest uses go with the next Submit to each home.
-func (d *Dispatcher) passOnUses() {
+// passOnUses has the latest uses go with the next Submit to the first home that is answering, which all validators then choose.
+func (d *Dispatcher) passOnUses(now time.Duration) {
+	homes := d.known.Load().groups
 	if own := d.ownUses.Swap(nil); own != nil {
-		for _, h := range d.known.Load().groups {
-			h.submit.Uses = *own
-		}
+		homes[max(slices.IndexFunc(homes, func(h *home) bool { return !d.silent(now, h) }), 0)].submit.Uses = *own
 	}
+}
+
+func (d *Dispatcher) silent(now time.Duration, h *home) bool {
+	return now-h.credit.heardAt > timing.Stretch(timing.Repeat, 1, d.coordinators.RoundTrip(h.group))
 }

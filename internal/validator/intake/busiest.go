@@ -28,9 +28,10 @@ func (q *Queue) compareWithCluster(now time.Time) {
 	if !q.hasCredit() {
 		q.shortAt = now
 	}
-	if q.Compare == nil || now.Sub(q.shortAt) > lateWait {
+	if q.Compare == nil || now.Sub(q.shortAt) > lateWait || now.Sub(q.comparedAt) < usageHalfLife/2 {
 		return
 	}
+	q.comparedAt = now
 	var own []protocol.Use
 	for _, a := range accounts {
 		if !a.comparedAt.Equal(now) {
