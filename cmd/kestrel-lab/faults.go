@@ -43,7 +43,7 @@ The rows, and their cases:
 
 "tenth" runs at a tenth of the peak, and "layout" has 2 validators, 3 coordinators and 4 shards.
 "rating" judges the waits after ten seconds. "recovery" runs at 10/17 of the peak, with no cap.
-"overload" offers twice what the capped links can carry.`,
+"overload" offers twice what the capped links can carry. "long-overload" is the fault of that name, for a minute.`,
 		Example: "  kestrel-lab faults --rate 10000\n  kestrel-lab faults --rate 170000 --site-mbit 1224 --only machine,thin --runs 3",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,8 +17,6 @@ const (
 	oneFaultWait         = 1500 * time.Millisecond
 	calmP50MS, calmP99MS = 200, 350
 	doubtMS, backlogS    = 10_000, 30
-	// overloadShare is how much of its top rate a cluster must settle when it is offered twice that.
-	overloadShare = 0.9
 )
 
 // The lengths of runs, in seconds.
@@ -51,8 +50,8 @@ type Trial struct {
 // A Bound returns a figure beside its limit, and whether it keeps that.
 type Bound func(*Trial, *figures.Summary) (text string, kept bool)
 
-// OverloadRow is the row whose case needs [Trial.TopRate].
-const OverloadRow = "overload"
+// These rows have the cases that need [Trial.TopRate].
+const OverloadRow, ScarcityRow = "overload", "scarcity"
 
 // Cases lists every case, row by row.
 func Cases() (cases []Case) {
@@ -108,6 +107,15 @@ func Cases() (cases []Case) {
 			t.Phases[0].Rate = max(t.Rating*10/17, 1)
 		}, recovers)
 	}
+	addScarcity := func(name string, kind fault.Kind, lasts time.Duration, bounds ...Bound) {
+		add(ScarcityRow, name, faultSeconds, func(t *Trial) { t.Fault, t.FaultFor = kind, lasts }, append(bounds, checksOnce)...)
+	}
+	addScarcity("robbed", fault.Robbed, fault.ScarcityLength, longestWait(fault.RobbedWait))
+	addScarcity("robbed-some", fault.RobbedSome, fault.LongScarcityLength, longestWait(fault.RobbedWait))
+	addScarcity("robbed-two-sites", fault.RobbedTwoSites, fault.ScarcityLength, twoSeconds)
+	addScarcity("long-overload", fault.Overload, fault.LongScarcityLength, keepsItsTopRate, noElection)
+	addScarcity("half-cores", fault.HalfCores, fault.ScarcityLength, keepsUp, noElection)
+	addScarcity("flood", fault.Flood, fault.ScarcityLength, longestWait(fault.FloodWait), noRefusal)
 	add(OverloadRow, OverloadRow, faultSeconds, func(t *Trial) {
 		t.Rating = t.Phases[0].Rate
 		t.suit(t.Rating)
@@ -213,11 +221,33 @@ func recovers(_ *Trial, s *figures.Summary) (string, bool) {
 
 // settlesNearItsTop also wants the rest refused, but the load generator cannot see how quickly that was done.
 func settlesNearItsTop(t *Trial, s *figures.Summary) (string, bool) {
-	least := overloadShare * float64(t.TopRate)
+	least := fault.LeastShare * float64(t.TopRate)
 	return fmt.Sprintf("settled %.0f/%.0f a second, %d refusals", s.ConfirmedPerS, least, s.TryAgains), s.ConfirmedPerS >= least && s.TryAgains > 0
+}
+
+func keepsItsTopRate(t *Trial, s *figures.Summary) (string, bool) {
+	return settlesAtLeast(fault.LeastShare*float64(t.TopRate), s)
+}
+
+// keepsUp goes by the load, and so is missed by a machine whose cores cannot carry that.
+func keepsUp(t *Trial, s *figures.Summary) (string, bool) {
+	return settlesAtLeast(fault.LeastShare*float64(t.Phases[0].Rate), s)
+}
+
+func settlesAtLeast(least float64, s *figures.Summary) (string, bool) {
+	after := cmp.Or(s.SettledAfterPerS, s.SettledPerS) // if there was no backlog
+	return fmt.Sprintf("settled %.0f and then %.0f/%.0f a second", s.SettledPerS, after, least), min(s.SettledPerS, after) >= least
+}
+
+func noRefusal(_ *Trial, s *figures.Summary) (string, bool) {
+	return fmt.Sprintf("refusals %d/0", s.TryAgains), s.TryAgains == 0
+}
+
+func checksOnce(_ *Trial, s *figures.Summary) (string, bool) {
+	return fmt.Sprintf("verified %.2f and stamped %.2f/%.2f times", s.Verified, s.Stamped, fault.MostChecks), max(s.Verified, s.Stamped) <= fault.MostChecks
 }
 
 // NeedsTopRate reports whether any of the cases does.
 func NeedsTopRate(cases []Case) bool {
-	return slices.ContainsFunc(cases, func(c Case) bool { return c.Row == OverloadRow })
+	return slices.ContainsFunc(cases, func(c Case) bool { return c.Row == OverloadRow || c.Row == ScarcityRow })
 }

@@ -17,13 +17,15 @@ const longAbsence = admissionWindowSeconds * time.Second
 // clients, and chains in which each payment waits for the one before.
 var recoveries = []func(*script){(*script).burst, (*script).noisy, (*script).onePort, (*script).outage, (*script).lateReturn}
 
-func (s *script) burst() {
-	const steps = 20
-	s.load.noteFault(string(fault.Burst))
-	extra := float64((fault.BurstFactor-1)*s.load.Rate) * fault.BurstLength.Seconds()
-	for range steps {
-		s.load.surge.Add(int64(extra / steps))
-		sleep.For(s.ctx, fault.BurstLength/steps)
+func (s *script) burst() { s.surge(fault.Burst, fault.BurstFactor, fault.BurstLength) }
+
+// surge has a multiple of the rate come due for a time.
+func (s *script) surge(kind fault.Kind, factor int, length time.Duration) {
+	const step = 50 * time.Millisecond
+	s.load.noteFault(string(kind))
+	for range length / step {
+		s.load.surge.Add(int64(float64((factor-1)*s.load.Rate) * step.Seconds()))
+		sleep.For(s.ctx, step)
 	}
 	s.awaitAnswers()
 }

@@ -61,7 +61,7 @@ func (s *script) fail(err error) {
 // shuffled rounds, so that a run of three minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
 	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout, s.changeProviderAmidFaults}
-	for _, episode := range recoveries {
+	for _, episode := range slices.Concat(recoveries, scarcities) {
 		round = append(round, func() { episode(s) })
 	}
 	for range changesInRound {

@@ -107,6 +107,8 @@ const (
 const (
 	// OverloadFactor is the multiple of the usual load that comes due under [Overload], and that one provider sends under [Flood].
 	OverloadFactor = 3
+	// Those faults are judged over ScarcityLength. [Overload] lasts LongScarcityLength, and so does [RobbedSome], few of whose draws fall on a leader.
+	ScarcityLength, LongScarcityLength = 20 * time.Second, time.Minute
 	// RedrawEvery is how long the same machines are robbed under [RobbedSome].
 	RedrawEvery = 10 * time.Second
 )

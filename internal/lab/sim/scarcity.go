@@ -21,7 +21,6 @@ const (
 )
 
 const (
-	scarcityLength, longScarcityLength = 20 * time.Second, time.Minute
 	// scarcityWatch is how long the usual load goes on after the fault. It sees lost sites return, and leaders move back.
 	scarcityWatch = 20 * time.Second
 	// floodWaiting is how many seconds of its payments the flooding provider keeps.
@@ -58,10 +57,10 @@ func newScarcity(r *run) scarcity {
 }
 
 func (c scarcity) length() time.Duration {
-	if c.figures.Fault == fault.Overload || c.figures.Fault == fault.RobbedSome { // few of whose draws fall on a leader
-		return times(longScarcityLength, c.figures.Size)
+	if c.figures.Fault == fault.Overload || c.figures.Fault == fault.RobbedSome {
+		return times(fault.LongScarcityLength, c.figures.Size)
 	}
-	return times(scarcityLength, c.figures.Size)
+	return times(fault.ScarcityLength, c.figures.Size)
 }
 
 // mostWaiting allows for a cluster that settles nothing during the fault.
