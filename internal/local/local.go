@@ -41,6 +41,8 @@ type Options struct {
 	Network wan.Network
 	// DelayLine has the network work on real packets. The program must have called [wan.EnterPrivateNetwork].
 	DelayLine bool
+	// DirectWithinSites makes that [cluster.DelayLineBetweenSites]. Leave it off if a fault may strike the network. See journal/rig-delay.md.
+	DirectWithinSites bool
 	// ReplicaThreads, if positive, is how many cores each replica may use at once.
 	ReplicaThreads int
 }

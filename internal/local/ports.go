@@ -48,7 +48,9 @@ func (c *Cluster) reservePorts(plan *cluster.Plan, nodes map[protocol.Node]clust
 // reserveShaper names the shaper in the plan, and returns a function that starts it once the cluster's file exists.
 func (c *Cluster) reserveShaper(plan *cluster.Plan, options Options) (serve func() (*wan.Shaper, error), _ error) {
 	if options.DelayLine {
-		plan.Shaper = cluster.DelayLine
+		if plan.Shaper = cluster.DelayLine; options.DirectWithinSites {
+			plan.Shaper = cluster.DelayLineBetweenSites
+		}
 		return func() (*wan.Shaper, error) { return wan.ServeDelayLine(c.Config, options.Network) }, nil
 	}
 	shaper, err := listen(0)

@@ -81,7 +81,7 @@ func (s *Shaper) Close() {
 // Break closes the connections between two parties at once, and loses what is on its way.
 // Only a relay can do that.
 func (s *Shaper) Break(a, b Party) {
-	if s.cluster.Shaper == cluster.DelayLine {
+	if s.cluster.OnDelayLine() {
 		panic("wan: the delay line cannot break connections")
 	}
 	s.mu.Lock()

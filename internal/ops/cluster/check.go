@@ -26,7 +26,7 @@ func (c *Cluster) check() error {
 		return err
 	}
 	var shaperErr error
-	if _, _, err := net.SplitHostPort(c.Shaper); c.Shaper != "" && c.Shaper != DelayLine && err != nil {
+	if _, _, err := net.SplitHostPort(c.Shaper); c.Shaper != "" && !c.OnDelayLine() && err != nil {
 		shaperErr = fmt.Errorf("shaper: %q is not an address: write host:port, or remove the field", c.Shaper)
 	}
 	return errors.Join(shaperErr, c.Leaders.check(), c.Tunables.check(), clustermap.CheckNodes(c.Nodes))
