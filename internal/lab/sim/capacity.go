@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 const (
@@ -32,6 +33,8 @@ type capacity struct {
 	validators float64
 	// twoSites is as in a [plan].
 	twoSites bool
+	// level is as in [Options].
+	level release.Level
 }
 
 func drawCapacity(r *rand.Rand, rate float64) capacity {
@@ -83,7 +86,7 @@ func (c capacity) demand() demand {
 // rehearse measures the demand of a cluster that has no limits, at the rate of the capacity.
 // So the capacity stays true when the protocol changes.
 func (c capacity) rehearse() demand {
-	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
+	r, p := newRun(0, Options{Fault: "rehearsal", Level: c.level}), c.plan()
 	defer r.Close()
 	p.coins = coinsPerPayment * int(c.rate)
 	r.found(p, p.window)

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // A scarcity run puts the payday peak through one of the faults of [fault.Scarcity]. It has the benchmark's layout, and
@@ -36,9 +37,10 @@ type scarcity struct {
 func simulated(real float64) float64 { return real / shrinkage }
 
 func newScarcity(r *run) scarcity {
+	r.Level = release.Newest // since the earlier ones take no questions
 	layout := protocol.Layout{Validators: 1, Checkers: 2, Coordinators: 2, Shards: 2, PartBits: 6}
 	at := func(real float64) capacity {
-		return capacity{rate: simulated(real), layout: layout, validators: simulated(protocol.Sites * realValidator), twoSites: true}
+		return capacity{rate: simulated(real), layout: layout, validators: simulated(protocol.Sites * realValidator), twoSites: true, level: r.Level}
 	}
 	f := &Recovery{Fault: r.result.Fault, Size: cmp.Or(r.Size, 1), Load: float64(realPeak) / realLinks, Scarce: "links"}
 	c := scarcity{&recovery{run: r, figures: f, capacity: at(realCapacity)}, at(realHalfCores).demand()}
