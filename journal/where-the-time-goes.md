@@ -7,3 +7,84 @@
 One machine has no links that fill, no tunnels and no hosts that take cores away, so it cannot say where a payment waits at full size.
 On the brief's fifteen machines, with 800 million coins and `payday` at 170,000 a second: which stages hold the typical payment and the slowest,
 how do the machines spend their time, and what do `robbed`, `robbed-some`, `robbed-two-sites` and `overload` cost before the control is replaced?
+
+## The machines
+
+Fifteen servers and five generators, of eight cores each, with AVX-512 IFMA, on shared hosts. The network was `reference`, with 1,500-byte packets, through tunnels that use
+the machines' own cores. Each site had two validators, two checkers, two coordinators and six shards, and leaders were gathered. Of 800 million coins, 700 million were ballast.
+The commands are those of [the performance page](../docs/performance.md#on-separate-machines), and `merge --stages` prints the tables. Each figure is from one run.
+
+## Before the new control: 8009f345
+
+That is 1952eb96 with the stages measured. The load was 45 s, from idle. No answer was wrong, and the audit balanced, in 53 s.
+
+| | measured | limit | how the limit is counted |
+|---|---|---|---|
+| the typical payment | 298 ms | 82 ms; 112 with a witness and a second site's word | the mean round trip to the leader's site, and one from there to its nearest majority |
+| the slowest 1% | 1,376 ms; about 400 to 500 in a second after the fifth | 105; 125 | the same, from the furthest site |
+| the last | 1,767 ms | | |
+| server CPU for a payment | 107 µs: validators 24, checkers 12, coordinators 21, shards 49 | 8.5 | two checks of a signature 4.8, SHA-256 1.4, AES and copies 1.5, cache lines 0.6, disk 0.15 |
+
+`settle` holds the coordinator's `start` and `votes`, and those hold the shard's `quorum` and `witness`. For `votes`, a node is the shard that was waited for.
+Quantiles of stages are interpolated within buckets.
+
+| stage, in ms | mean | typical | slowest 1% | mean of the median node | 90% | last |
+|---|---|---|---|---|---|---|
+| validator: queue | 0.4 | 0.5 | 9.7 | 0.4 | 0.7 | 1.2 (validator-1-e) |
+| validator: verify | 35.5 | 38.4 | 51.4 | 35.2 | 37.4 | 37.6 (validator-1-e) |
+| validator: stamp | 22.5 | 9.8 | 167.1 | 9.9 | 71.8 | 74.9 (validator-0-d) |
+| validator: settle | 262.3 | 225.7 | 1242.6 | 260.3 | 297.2 | 327.8 (validator-1-e) |
+| coordinator: start | 42.8 | 19.6 | 835.1 | 58.9 | 63.3 | 63.3 (coordinator-1-b) |
+| coordinator: votes | 128.6 | 127.2 | 262.5 | 128.0 | 142.9 | 142.9 (shard-4) |
+| coordinator: quorum | 74.6 | 70.3 | 146.9 | 77.8 | 89.8 | 89.8 (coordinator-1-c) |
+| coordinator: witness | 23.2 | 20.6 | 81.8 | 23.2 | 38.2 | 38.2 (coordinator-1-c) |
+| coordinator: apply | 3.3 | 2.3 | 23.3 | 3.0 | 4.0 | 6.4 (coordinator-0-d) |
+| coordinator: disk | 2.6 | 0.9 | 24.8 | 1.8 | 4.0 | 10.6 (coordinator-0-d) |
+| shard: quorum | 66.2 | 63.0 | 144.0 | 67.5 | 77.3 | 77.8 (shard-1-c) |
+| shard: witness | 21.3 | 20.8 | 60.5 | 19.8 | 27.1 | 30.3 (shard-4-c) |
+| shard: apply | 2.7 | 1.9 | 17.0 | 2.2 | 5.0 | 5.8 (shard-1-d) |
+| shard: disk | 1.9 | 0.8 | 20.2 | 1.5 | 3.8 | 10.1 (shard-4-d) |
+| the rest: generator, client, and the second site's word | 22.1 | | | | | |
+
+| of a machine | median | 90% | last |
+|---|---|---|---|
+| computing, % | 10.1 | 18.7 | 20.7 (node10) |
+| in the kernel, mostly sending, % | 13.2 | 16.3 | 16.9 (node10) |
+| waiting for the disk, % | 1.2 | 2.0 | 3.0 (node14) |
+| taken by its host, % | 15.7 | 37.8 | 63.0 (node14) |
+| idle, waiting for messages, % | 54.7 | 79.4 | 80.1 (node1) |
+| its worst node's loop was held up, % | 0.4 | 2.9 | 4.3 (node14) |
+| sent, Mbit/s | 97.0 | 354.0 | 527.5 (node4) |
+
+**The machines mostly waited.** The median one computed for a tenth of the time, and was idle for over half. So the first thing to change is how they coordinate.
+
+- **The typical payment** spends about 120 ms on wires: 40 to the leader and back, 45 for the shard's majority, 20 for its witness, and the second site. It spends 35 waiting for its validator's
+  batch, 20 to 40 for the coordinator's, and about 40 between the coordinator and a shard's log, at one site. The rest is stamps, disks and lost packets.
+- **The slowest 1%** all came due in the first five seconds, and waited at `start`. From idle, the first two seconds settled only 100,000 each, and at 1.6 s blame moved seven groups away from a sound site.
+- **The last nodes were slower machines.** The host of node14 took 63% of its time. Site d's checker ran there, so that site's stamps took 75 ms and not 10. Nothing moved that work elsewhere.
+  The replicas with the slowest applies and syncs were at the same site.
+- The generators were up to 372 ms late, and 8 ms at the 99th percentile.
+
+A second run of 150 s on the same machines met four troubles in turn. Clients gave up after 25 s. No answer was wrong, and the audit balanced.
+
+| trouble | longest wait | over 2 s | elections | settled a second meanwhile |
+|---|---|---|---|---|
+| `robbed`, 15 s | 1,442 ms | 0 | 7 | 169,500 |
+| `robbed-some`, 20 s | 894 ms | 0 | 6 | 170,400 |
+| `robbed-two-sites`, 20 s | **given up** | 6.5 million | 16 | **84,000,** and 115,000 afterwards |
+| `overload`, 15 s | given up | 8.1 million | 6 | **116,000** |
+
+After two sites were lost, both coordinators' new leaders stepped down for "no majority follows", at 1.9 and 4.9 s. The backlog never cleared, though the lost sites returned, so the overload began amid it.
+Validators said "overloaded" 12.8 million times. In that state the generators ran up to 25 s late, so these two rows show a collapse and not its exact size.
+
+## How the stages are measured
+
+Every node keeps a histogram for each of its stages, and reports it with the waits that have not ended yet. [The operating page](../docs/operating.md) lists them.
+
+- **Tracing sampled payments** gives the critical path, as the prototype did, but needs a mark in every message and one clock. Histograms need neither, and can stay on in production. Their price is that stages
+  overlap: the coordinator's own log runs beside the shards'.
+- **Waits that are still open** count only where they raise a figure. Counting all of them lowered the median of a sound cluster, since most have only just begun.
+- **`core` is how late a loop comes to its next step.** The kernel's run-queue delay would miss a stopped process and a host that takes the core. This shows all three, and a loop that is too busy, without telling them apart.
+  It understates a host that steals in slices of under 4 ms: node14 lost 63% and showed 4%. Its `apply` and `disk` were two to five times the median's.
+- The validator used to time a whole call by its first answer, which is the quickest. It now times each payment, for one more reading of the clock.
+- The status's level does not depend on any of this. A slow cluster is still `healthy`, and the status now says why it is slow.
