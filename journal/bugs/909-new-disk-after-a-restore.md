@@ -12,7 +12,7 @@ With neither `restore.json` nor a map, the node took its cluster for the one of 
 
 ## Fix
 
-A node that has neither file, and no data, and whose generation is late enough to be a restored one, first fetches the map, and writes `restore.json` from it. `TestTheBackupsOfTheSecondReleaseAreRestored` ends with this case.
+A node that has neither file, and no data, and whose generation is late enough to be a restored one, first fetches the map, and writes `restore.json` from it. `TestTheBackupOfTheSecondReleaseIsRestored` ends with this case.
 Our first fix made a node with data wait too. Five replicas of a map that had been founded again could then never have started, had all copies been lost.
 
 ## Cost

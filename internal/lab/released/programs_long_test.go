@@ -60,8 +60,11 @@ func TestTheReleasedProgramIsAClientOfANewCluster(t *testing.T) {
 	wantService(ctx, t, c, released, 0, 0)
 }
 
-func TestTheSecondReleaseIsAClientOfANewCluster(t *testing.T) {
-	released := program{t, buildCommit(t, "1bac1a95") + "/kestrel", t.TempDir()}
+func TestTheSecondReleaseIsAClientOfANewCluster(t *testing.T) { wantAClient(t, "1bac1a95") }
+func TestTheThirdReleaseIsAClientOfANewCluster(t *testing.T)  { wantAClient(t, "1952eb96") }
+
+func wantAClient(t *testing.T, commit string) {
+	released := program{t, buildCommit(t, commit) + "/kestrel", t.TempDir()}
 	ctx, c := start(t, released.dir)
 	released.wallet("issuer", "create", "--no-passphrase")
 	wantService(ctx, t, c, released, 0, 0)
@@ -78,10 +81,18 @@ func TestTheSecondReleaseIsAClientOfANewCluster(t *testing.T) {
 	released.wantAudit(700+4, 9)
 }
 
-// Each site in turn goes from the second release to today's program. A payment settles while it is down, and again once it is back.
 func TestTheSecondReleaseIsUpgradedOneSiteAtATime(t *testing.T) {
-	released := program{t, buildCommit(t, "1bac1a95") + "/kestrel", t.TempDir()}
-	ctx, c := startAt(t, released.dir, release.Stamps)
+	wantARollingUpgrade(t, "1bac1a95", release.Stamps)
+}
+
+func TestTheThirdReleaseIsUpgradedOneSiteAtATime(t *testing.T) {
+	wantARollingUpgrade(t, "1952eb96", release.Guards)
+}
+
+// wantARollingUpgrade takes each site in turn from a release to today's program. A payment settles while it is down, and again once it is back.
+func wantARollingUpgrade(t *testing.T, commit string, level release.Level) {
+	released := program{t, buildCommit(t, commit) + "/kestrel", t.TempDir()}
+	ctx, c := startAt(t, released.dir, level)
 	released.wallet("issuer", "create", "--no-passphrase")
 	resume := func(path string, nodes []protocol.Node) {
 		c.Install(path, nodes...)

@@ -42,33 +42,39 @@ func TestAClusterThatTheSecondReleaseUpgradedOpensWholeAndIsFinalised(t *testing
 	kestrel.wantAudit(minted+readRecord(t, dir).MintedLater+5+3, redeemed+2)
 }
 
-func TestTheBackupsOfTheSecondReleaseAreRestored(t *testing.T) {
-	for archive, remains := range map[string]string{founded: "--retired records --destroyed a,b,c", upgraded: "--destroyed a,b,c,d,e"} {
-		t.Run(archive, func(t *testing.T) {
-			dir := unpackArchive(t, archive)
-			kestrel, told, store := todays(t, dir), readRecord(t, dir), "file://"+dir+"/store"
-			kestrel.run("backup", "verify", "--from", store)
-			if archive == upgraded { // the load's claims then come from its stored journal
-				os.Remove(dir + "/claims/load")
-				kestrel.run("wallet", "claims", "--journal", "journal", "--since", "2027-01-01", "--out", "claims/load")
-			}
-			kestrel.run(append([]string{"restore", "build", "--from", store, "--claims", "claims", "--supply", fmt.Sprint(minted + told.MintedLater - redeemed), "--redeemed", fmt.Sprint(redeemed), "--issuer", kestrel.firstIssuer()}, strings.Fields(remains)...)...)
-			if err := os.RemoveAll(dir + "/nodes"); err != nil {
-				t.Fatal(err)
-			}
-			kestrel.run("restore", "fetch", "--from", store, "--out", dir, "--anchors", "memory")
-			kestrel.wallet("alice", "mirror", "alice.mirror")
+// Each restore waits for an admission window, so each has a test of its own, and CI runs them side by side.
+func TestTheBackupOfTheSecondReleaseIsRestored(t *testing.T) {
+	wantTheBackupToRestore(t, founded, "--retired records --destroyed a,b,c")
+}
 
-			ctx, c := start(t, dir)
-			wantRestored(ctx, t, c, told)
-			kestrel.wantAudit(minted+told.MintedLater, redeemed)
-			if archive == founded {
-				wantBank(t, kestrel, told, "january-again") // since the restore has lost that list
-			}
-			wantWallets(t, kestrel, told)
-			wantANewDiskToJoin(ctx, t, c)
-		})
+func TestTheBackupOfAClusterThatTheSecondReleaseUpgradedIsRestored(t *testing.T) {
+	wantTheBackupToRestore(t, upgraded, "--destroyed a,b,c,d,e")
+}
+
+// wantTheBackupToRestore is told what remains of the sites, as flags of `restore build`.
+func wantTheBackupToRestore(t *testing.T, archive, remains string) {
+	dir := unpackArchive(t, archive)
+	kestrel, told, store := todays(t, dir), readRecord(t, dir), "file://"+dir+"/store"
+	kestrel.run("backup", "verify", "--from", store)
+	if strings.Contains(archive, "upgraded") { // the load's claims then come from its stored journal
+		os.Remove(dir + "/claims/load")
+		kestrel.run("wallet", "claims", "--journal", "journal", "--since", "2027-01-01", "--out", "claims/load")
 	}
+	kestrel.run(append([]string{"restore", "build", "--from", store, "--claims", "claims", "--supply", fmt.Sprint(minted + told.MintedLater - redeemed), "--redeemed", fmt.Sprint(redeemed), "--issuer", kestrel.firstIssuer()}, strings.Fields(remains)...)...)
+	if err := os.RemoveAll(dir + "/nodes"); err != nil {
+		t.Fatal(err)
+	}
+	kestrel.run("restore", "fetch", "--from", store, "--out", dir, "--anchors", "memory")
+	kestrel.wallet("alice", "mirror", "alice.mirror")
+
+	ctx, c := start(t, dir)
+	wantRestored(ctx, t, c, told)
+	kestrel.wantAudit(minted+told.MintedLater, redeemed)
+	if _, hasBank := told.Said["hotel"]; hasBank {
+		wantBank(t, kestrel, told, "january-again") // since the restore has lost that list
+	}
+	wantWallets(t, kestrel, told)
+	wantANewDiskToJoin(ctx, t, c)
 }
 
 // wantANewDiskToJoin starts a replica with only its credential, and then with only that and its data.

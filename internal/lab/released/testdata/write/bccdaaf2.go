@@ -30,9 +30,8 @@ func main() {
 	must(kestrel("credential", "issue", "provider", "closed-bank"))
 	must(kestrel("credential", "revoke", "closed-bank"))
 
-	const volumeSeconds, lead = 4096, 8
 	if wantVolume() {
-		time.Sleep(time.Duration(volumeSeconds-(time.Now().Unix()+lead)%volumeSeconds) * time.Second)
+		awaitVolume()
 		ctx, cancel = context.WithTimeout(context.Background(), 5*time.Minute)
 		defer cancel()
 	}

@@ -1,4 +1,4 @@
-//go:build 1bac1a95
+//go:build 1bac1a95 || 1952eb96
 
 package main
 
@@ -27,12 +27,12 @@ const (
 	pending = 4 // the exit code
 )
 
-// main founds a cluster, or upgrades the one that bccdaaf2 left in the directory, without finalising. A backup runs until all is killed.
+// main founds a cluster, or upgrades the one that an earlier release left in the directory. A backup runs until all is killed.
 func main() {
 	local.Main(cli.Kestrel)
 	check(os.Chdir(os.Args[2]))
 	check(os.Setenv("XDG_CACHE_HOME", os.Args[2]))
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 80*time.Minute)
 	defer cancel()
 	c := must(local.Start(ctx, local.Options{Dir: os.Args[2], Plan: plan, Anchors: "data", Network: must(wan.Named("reference"))}))
 	config := c.Config.ClientConfig(must(c.Config.Credential(protocol.Provider, "")), 0)
@@ -50,15 +50,26 @@ func main() {
 		useBank(ctx, c)
 	} else {
 		funds = carryOn(ctx, c, l)
+		if told.Said["hotel"] != nil {
+			wallets = append(wallets, "bank", "hotel")
+		}
 	}
 
-	say("", 0, "credential issue backup default")
+	if slices.Contains(os.Args[3:], "finalise") {
+		say("", 0, "upgrade status --wait")
+		say("", 0, "upgrade finalise")
+	}
+
+	if _, err := os.Stat("store"); err != nil { // or else an earlier release began it
+		say("", 0, "credential issue backup default")
+	}
 	backup := command("backup", "run", "--to", "file://"+os.Args[2]+"/store")
 	check(backup.Start())
 	for command("backup", "status", "--from", "file://"+os.Args[2]+"/store").Run() != nil {
 		check(ctx.Err())
 		time.Sleep(time.Second)
 	}
+	awaitVolume()
 	before := paid()
 	var running sync.WaitGroup
 	for _, coin := range l.pay(60, []money.Coin{funds}, slices.Repeat([]uint64{eachPayer}, payers)...) {
@@ -80,6 +91,7 @@ func main() {
 	running.Wait()
 	l.provider.Close()
 
+	check(os.RemoveAll("claims"))
 	check(os.Mkdir("claims", 0o700))
 	say("", 0, "wallet claims --since 2h --journal journal --out claims/load")
 	for _, name := range wallets {
@@ -112,14 +124,14 @@ func say(name string, code int, format string, args ...any) (fields map[string]s
 	return fields
 }
 
-// carryOn waits for the drain that bccdaaf2 left, and mints a coin of 400,000 for the load. The payments that were in doubt stay so in told.json.
+// carryOn waits for the drain that an earlier release left, and mints a coin of 400,000 for the load. The payments that were in doubt stay so in told.json.
 func carryOn(ctx context.Context, c *local.Cluster, l load) money.Coin {
 	check(json.Unmarshal(must(os.ReadFile("told.json")), &told))
 	for len(c.Config.NodesOf(protocol.Shard)) > 2*protocol.Sites {
 		check(ctx.Err())
 		time.Sleep(100 * time.Millisecond)
 	}
-	told.MintedLater = 400_000
+	told.MintedLater += 400_000
 	return must(wallet.ParseReceipt(say("", 0, "mint 400000 --to %s --wallet issuer.wallet"+holders, l.key.Owner())["receipt"])).Coin
 }
 

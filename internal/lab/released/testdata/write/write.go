@@ -1,9 +1,10 @@
 // Write leaves a killed cluster and its wallets in a directory, with told.json, which says what their users were told.
 // It builds only inside the tree of a release, with that release's commit as a build tag.
 //
-//	write PATH_OF_KESTREL DIRECTORY [volume]
+//	write PATH_OF_KESTREL DIRECTORY [volume] [finalise]
 //
 // With "volume", it waits for one of the moments, 68 minutes apart, at which sealed outcomes are bound into a volume.
+// With "finalise", it takes the cluster that it has upgraded to the release's level.
 package main
 
 import (
@@ -108,6 +109,14 @@ func useWallets(loader money.Owner) money.Coin {
 
 func wantVolume() bool { return slices.Contains(os.Args[3:], "volume") }
 
+// awaitVolume returns shortly before a volume is bound, if one is wanted.
+func awaitVolume() {
+	const volumeSeconds, lead = 4096, 8
+	if wantVolume() {
+		time.Sleep(time.Duration(volumeSeconds-(time.Now().Unix()+lead)%volumeSeconds) * time.Second)
+	}
+}
+
 // sealed reports whether there have been payments enough for checkpoints, and every coordinator replica has sealed some.
 func sealed(ctx context.Context, c *local.Cluster) bool {
 	mu.Lock()
@@ -134,7 +143,7 @@ func holdAMove(ctx context.Context, c *local.Cluster) {
 	for c.Pause(destination...); !held(ctx, c); c.Pause(destination...) {
 		check(ctx.Err())
 		c.Resume(destination...)
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(time.Second) // long enough for an election
 	}
 	c.Pause(c.Config.NodesOf(protocol.Coordinator)...)
 }
