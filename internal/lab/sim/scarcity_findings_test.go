@@ -10,10 +10,6 @@ import (
 
 // These are bug 3300.
 
-func TestARobbedLeaderDelaysNoPaymentForLong(t *testing.T) { requireBounds(t, fault.Robbed, 3) }
-
-func TestRobbedMachinesDelayNoPaymentForLong(t *testing.T) { requireBounds(t, fault.RobbedSome, 3) }
-
 func TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds(t *testing.T) {
 	requireBounds(t, fault.RobbedTwoSites, 3)
 }

@@ -29,3 +29,7 @@ func TestScarcityCostsNoRightAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestARobbedLeaderDelaysNoPaymentForLong(t *testing.T) { requireBounds(t, fault.Robbed, 3) }
+
+func TestRobbedMachinesDelayNoPaymentForLong(t *testing.T) { requireBounds(t, fault.RobbedSome, 3) }
