@@ -92,7 +92,7 @@ func (in *intake) watchHeld() {
 		for _, ask.Ref = range ask.refs {
 			if a, found := held.askers.Get(ask.Tag.Key()); !found || a != (asker{ask.waiter, ask.Tail}) {
 				continue
-			} else if in.requestFor(&ask.Ref) != nil {
+			} else if in.requestFor(&ask.Ref) != nil || in.hasBacklog() && in.now-ask.askedAt < 3*holdQuestion { // it may be waiting for credit
 				kept = append(kept, ask.Ref)
 			} else {
 				held.askers.Delete(ask.Tag.Key())

@@ -16,7 +16,7 @@ import (
 // counts, and the validator keeps to whichever gave it. So a checker that is dead, hung or only slow costs one short wait.
 // The validator goes back to a better one once that has answered its pings promptly for a while.
 //
-// While a checker goes on answering, only one late request is copied at a time, and copies come from a budget of a tenth
+// While a checker goes on answering, only one late request is copied at a time, and copies come from a budget of a sixteenth
 // of the requests. All may be short of cores alike, and copies would add to that.
 
 const (
@@ -39,7 +39,7 @@ const (
 	// triesPerSite is how many checkers of one site a request goes to before it tries another site, since they may share a host.
 	triesPerSite = 2
 	// Each request earns 1/copyPrice of a copy. Up to savedCopies are kept, which is more than a failure leaves unanswered.
-	copyPrice, savedCopies = 10, 64
+	copyPrice, savedCopies = 16, 32
 )
 
 // A Client gets stamps for one validator.

@@ -37,7 +37,7 @@ func TestTheBusiestProviderOfTheClusterIsRefusedFirst(t *testing.T) {
 	}
 }
 
-func TestAnOldPaymentPassesItsOwnStreamsAndNoOtherProvidersOnceItsProviderIsRefused(t *testing.T) {
+func TestAnOldPaymentPassesItsOwnStreamsAndNoOtherProvidersWhileCreditIsShort(t *testing.T) {
 	q, f, now := &Queue{interval: modelInterval}, NewAccount().Calls, time.Now()
 	ages := func() (ages [2]time.Duration) {
 		q.push(Job{To: 1, bytes: ordinaryBytes, Arrived: now, born: now, flow: f})
@@ -48,7 +48,7 @@ func TestAnOldPaymentPassesItsOwnStreamsAndNoOtherProvidersOnceItsProviderIsRefu
 	if got := ages(); got != [2]time.Duration{MaxAge, 0} {
 		t.Errorf("they left with the ages %v", got)
 	}
-	if f.account.shedAt = now; ages() != [2]time.Duration{} {
-		t.Error("a provider that is being refused is believed")
+	if q.shortAt = now; ages() != [2]time.Duration{} {
+		t.Error("ages count though credit is short")
 	}
 }
