@@ -45,7 +45,7 @@ type grant struct {
 
 // grantCredit renews every validator's limit. While the windows hold payments back, that is done as each batch leaves.
 func (in *intake) grantCredit() {
-	total := max(int(float64(in.queue.Expected())*in.stretch(creditTime, 2).Seconds()), creditWindows*in.Limits.LeastWindowBytes)
+	total := max(int(float64(in.queue.Expected())*timing.Stretch(creditTime, 2, in.idleTrip).Seconds()), creditWindows*in.Limits.LeastWindowBytes)
 	queued := in.queue.Waiting(in.now, len(in.grants))
 	waiting := slices.Clone(queued)
 	if in.lineTime() > timing.Tick { // those that wait for the processor are unread, so we go by who has been sending

@@ -30,7 +30,7 @@ func newQueue(c *common) *queue {
 }
 
 func (in *intake) noteConditions(clock statemachine.Clock) {
-	in.crowded = clock.Crowded
+	in.crowded, in.idleTrip = clock.Crowded, clock.IdleTrip
 	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -153,14 +154,15 @@ func (g *gateway) submit() {
 		g.cluster.checks.of(t.request().payments[t.index]).verified++
 	}
 	g.batch = nil
-	g.queue.Passed(len(tickets))
 	age := func(t ticket) time.Duration { return t.job.Age(g.cluster.wall()) }
 	intake.ByAge(swaps, tickets, age, func(swaps []protocol.Swap, tickets []ticket, age time.Duration) {
 		payments := make([][]byte, len(tickets))
 		for i, t := range tickets {
 			payments[i] = t.request().payments[t.index]
 		}
+		pass := sync.OnceFunc(func() { g.queue.Passed(len(tickets)) }) // when they have their stamps, or never will
 		settled := func(i int, a protocol.Answer) {
+			pass()
 			t := tickets[i]
 			g.queue.Settled(t.job, t.index, swaps[i].Ref, a, g.cluster.wall)
 			t.request().answer(t.index, intake.Reasons[a])
@@ -171,6 +173,7 @@ func (g *gateway) submit() {
 		}
 		submit := func(reply func(int, protocol.Answer)) {
 			g.dispatcher.SubmitOld(swaps, age, reply, retried)
+			pass()
 		}
 		g.host.Do(func() { stamp(g.dispatcher, payments, swaps, settled, submit) })
 	})
