@@ -70,7 +70,7 @@ func (db *DB) checkCurrent(at position) error {
 
 // noteCurrent writes any note that is missing or out of date. A store that is behind writes none, since that would turn the latest copy away.
 func (db *DB) noteCurrent() error {
-	current := note{db.state.Mirror, db.state.Position.Lineage}
+	current := note{db.mirrorName(), db.state.Position.Lineage}
 	if db.behind || current.Lineage.mirrors() < 2 {
 		return nil
 	}

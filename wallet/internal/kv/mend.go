@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -38,7 +39,7 @@ func keepAs(aside, path string) error {
 	return copyFileFor(path, aside, file)
 }
 
-// MendStore makes a store that [Open] found damaged again from its mirror, and returns [ErrMended].
+// MendStore makes a store that [Open] found damaged again from its mirror or its database, and returns [ErrMended].
 // The store's header and one of its states must still be readable. After any other error the store is as it was.
 func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	path = newFile(path, "").realPath()
@@ -46,7 +47,7 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	if err != nil {
 		return err
 	}
-	if last.Mirror == "" {
+	if last.Mirror == "" && (last.Database == nil || last.Database.Founding != nil) {
 		return errors.New("it names no mirror")
 	}
 	next := path + ".unfinished-" + rand.Text()[:8]
@@ -58,18 +59,13 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	defer db.Close() // until then, the mirror's lock keeps out any other process
 	giveOwnerOf(path, db.store.raw)
 	db.state.Home = last.Home
-	if _, err := os.Stat(last.Mirror); err != nil {
-		return err // or a new and empty mirror would be started
+	source := "its mirror"
+	if last.Database != nil {
+		source, db.state.Position, db.state.Database = "its database", last.Position, &databaseState{Database: last.Database.Database, Unloaded: true}
+		err = db.UseDatabase(context.Background(), last.Database.Database)
+	} else {
+		err = db.fillFromMirror(last)
 	}
-	if _, err := db.OpenMirror(last.Mirror); err != nil {
-		return err
-	}
-	err = db.mirror.view(func(tx *bolt.Tx) error {
-		if !db.mirror.has(tx, last.Position) {
-			return errors.New("the mirror lacks some of the store's history")
-		}
-		return nil
-	})
 	aside := asideName(path)
 	if err == nil {
 		err = errors.Join(keepAs(aside, path), db.store.Close())
@@ -80,7 +76,22 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the file that is now %s %w, and %s %w", aside, ErrDamaged, path, errMendedFrom("its mirror"))
+	return fmt.Errorf("the file that is now %s %w, and %s %w", aside, ErrDamaged, path, errMendedFrom(source))
+}
+
+func (db *DB) fillFromMirror(last state) error {
+	if _, err := os.Stat(last.Mirror); err != nil {
+		return err // or a new and empty mirror would be started
+	}
+	if _, err := db.OpenMirror(last.Mirror); err != nil {
+		return err
+	}
+	return db.mirror.view(func(tx *bolt.Tx) error {
+		if !db.mirror.has(tx, last.Position) {
+			return errors.New("the mirror lacks some of the store's history")
+		}
+		return nil
+	})
 }
 
 // lastState returns the newest state that is left in a damaged store, with the header to which it is bound.
@@ -101,7 +112,7 @@ func lastState(path string, unlock func([]byte) (Keys, error)) (header []byte, k
 		}
 		for _, sealed := range states {
 			var s state
-			if text, err := Unseal(k.State, sealed, []byte(h)); err == nil && json.Unmarshal(text, &s) == nil && s.Version > last.Version {
+			if text, err := unsealState(k, sealed, []byte(h)); err == nil && json.Unmarshal(text, &s) == nil && s.Version > last.Version {
 				header, keys, last = []byte(h), k, s
 			}
 		}

@@ -291,10 +291,10 @@ func (db *DB) join(t *Tx) (*group, error) {
 	return g, nil
 }
 
-// await returns once a group, which may be nil, has been committed by this caller or another.
+// await returns once a group, which may be nil, has been committed by this caller or another, and the store is still its log's writer.
 func (db *DB) await(g *group) error {
 	if g == nil {
-		return nil
+		return db.awaitLease()
 	}
 	db.awaiting.Add(1)
 	defer db.awaiting.Add(-1)
@@ -303,8 +303,12 @@ func (db *DB) await(g *group) error {
 		db.commitGroup()
 		<-db.writing
 	}
-	<-g.done
-	return g.err
+	if <-g.done; g.err != nil {
+		return g.err
+	} else if err := db.awaitLease(); err != nil { // the caller's writes, if it has any, are saved
+		return fmt.Errorf("%w: %w", ErrUncertain, err)
+	}
+	return nil
 }
 
 func (db *DB) commitGroup() {
@@ -357,6 +361,9 @@ func (g *group) pairs(yield func(key, value []byte) bool) {
 }
 
 func (db *DB) commit(inner *bolt.Tx, records [][]byte, quiet bool) error {
+	if db.HasDatabase() {
+		return db.commitToDatabase(inner, records)
+	}
 	if db.mirror == nil {
 		return db.save(inner)
 	}

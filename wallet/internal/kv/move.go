@@ -1,0 +1,87 @@
+package kv
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"kestrel.example/kestrel/wallet/internal/pglog"
+)
+
+// databaseAsMirror is what a mirror that has been replaced, or a note, says in place of the next mirror's path.
+const databaseAsMirror = "the wallet's log in PostgreSQL"
+
+// MoveToDatabase begins a log with all that the store has, in a database that has none for it, and closes the store. The store may have
+// had a mirror, which must be open, or another database. The order of the writes never leaves two histories that can both go on:
+//
+//  1. A snapshot is saved, and read back. Until the next step, a failure changes nothing.
+//  2. The store names the database. From here on, opening the store finishes the move.
+//  3. The mirror is marked as replaced.
+//  4. The log is created, and can have a writer.
+func (db *DB) MoveToDatabase(ctx context.Context, d Database) error {
+	defer db.Close()
+	log, err := db.openLog(d)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return db.exclusively(func() error {
+		if err := db.Err(); err != nil {
+			return err
+		} else if db.HasDatabase() && db.state.Database.Unloaded {
+			return errors.New("this wallet file has not finished loading from its database, and so lacks money: use another")
+		}
+		db.stop(errClosed)
+		if err := log.Prepare(ctx); err != nil {
+			return err
+		}
+		first := db.position().successor()
+		first.Number, first.Nonce = 1, []byte(rand.Text()[:nonceBytes])
+		commit, err := db.store.Begin(false)
+		if err != nil {
+			return err
+		}
+		snapshot, err := db.saveSnapshot(ctx, log, commit, &first)
+		if err != nil {
+			return err
+		}
+		if db.mirror != nil {
+			db.state.Retiring = &retiring{db.mirror.path, db.state.Position}
+		}
+		db.state.Mirror, db.state.Beside, db.state.Position, db.state.Database = "", false, first, &databaseState{Database: d, Founding: &snapshot}
+		if err := db.saveState(); err != nil {
+			return err
+		}
+		if db.mirror != nil {
+			err = errors.Join(db.noteSeen(first), db.mirror.Close())
+			db.mirror = nil
+		}
+		return errors.Join(err, db.finishMove(ctx, log))
+	})
+}
+
+func (db *DB) finishMove(ctx context.Context, log *pglog.Log) error {
+	founding := db.state.Database.Founding
+	if founding == nil {
+		return nil
+	}
+	if err := db.retireOldMirror(true); err != nil {
+		return err
+	}
+	if err := log.Create(ctx, db.state.Position.inLog(), *founding); err != nil {
+		return err
+	}
+	if err := db.noteCurrent(); err != nil {
+		return err
+	}
+	db.state.Database.Founding = nil
+	return db.saveState()
+}
+
+// mirrorName is for those who meet what the store has left behind.
+func (db *DB) mirrorName() string {
+	if db.HasDatabase() {
+		return databaseAsMirror
+	}
+	return db.state.Mirror
+}
