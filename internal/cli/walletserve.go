@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"runtime/debug"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +24,7 @@ const serviceGCPercent = 400
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "serve", Short: "Serve the wallet file to a bank's programs, in JSON over HTTP and in gRPC", Args: cobra.NoArgs}
-	cmd.Long = cmd.Short + ".\nEach caller needs a token from \"kestrel wallet grant\". The other commands go on\nworking meanwhile. docs/service.md is the guide.\n\n" + passphraseHelp
+	cmd.Long = cmd.Short + ".\nEach caller needs a token from \"kestrel wallet grant\". The other commands go on\nworking meanwhile. docs/service.md is the guide.\nIf the wallet has a database and another writer, it stands by to take over.\n\n" + passphraseHelp
 	path, provider, flags := addWalletFlag(cmd), addCaller(cmd, protocol.Provider, paymentTimeout), cmd.Flags()
 	address := flags.String("listen", "127.0.0.1:7300", "where to listen; any address but loopback needs TLS")
 	certificate, key := flags.String("tls-cert", "", "the service's certificate chain, in PEM"), flags.String("tls-key", "", "its private key, in PEM")
@@ -50,25 +53,90 @@ func serveCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(serviceGCPercent)
 		}
-		if options.Store, err = openStore(cmd, *path, wallet.Options{}); err != nil {
-			return err
-		}
-		defer options.Store.Close()
-		connected, err := provider.connect(dial.Once(cmd.Context())) // while it waited, no other command could use the file
-		if err != nil {
-			return err
-		}
-		defer connected.Close()
-		listener, err := service.Listen(*address, options.TLS != nil)
-		if err != nil {
-			return err
-		}
-		options.Cluster = connected
-		fmt.Fprintf(cmd.OutOrStdout(), "Serving %s at %s://%s\n", *path, scheme, listener.Addr())
-		return service.Run(cmd.Context(), listener, options)
+		i := instance{cmd: cmd, path: *path, address: *address, scheme: scheme, provider: provider, Options: options}
+		return i.run()
 	}
 	return cmd
 }
+
+// An instance is one process of the service. With a database it is by turns the writer and a standby.
+type instance struct {
+	service.Options
+	cmd                   *cobra.Command
+	path, address, scheme string
+	provider              *caller
+	connected             *client.Client
+}
+
+func (i *instance) run() error {
+	defer func() {
+		if i.connected != nil {
+			i.connected.Close()
+		}
+	}()
+	_, err := withPassphrase(i.cmd, func(passphrase string) (_ struct{}, err error) {
+		for err = i.serve(passphrase); errors.Is(err, wallet.ErrDeposed); err = i.serve(passphrase) {
+			i.Log.Warn("serving has stopped", "error", err)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+func (i *instance) serve(passphrase string) (err error) {
+	if i.Store, err = i.takeOver(passphrase); err == errStandbyStopped {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer i.Store.Close()
+	listener, err := i.connectAndListen()
+	if err != nil {
+		return err
+	}
+	i.Cluster = i.connected
+	fmt.Fprintf(i.cmd.OutOrStdout(), "Serving %s at %s://%s\n", i.path, i.scheme, listener.Addr())
+	return service.Run(i.cmd.Context(), listener, i.Options)
+}
+
+func (i *instance) connectAndListen() (_ net.Listener, err error) {
+	if i.connected == nil {
+		if i.connected, err = i.provider.connect(dial.Once(i.cmd.Context())); err != nil { // while it waited, no other command could use the file
+			return nil, err
+		}
+	}
+	return service.Listen(i.address, i.TLS != nil)
+}
+
+// takeOver opens the store. A standby first connects and listens, so that a slip in either shows before it is needed.
+func (i *instance) takeOver(passphrase string) (*wallet.Store, error) {
+	var refusing sync.WaitGroup
+	defer refusing.Wait()
+	ctx, cancel := context.WithCancelCause(i.cmd.Context())
+	defer cancel(nil)
+	var said string
+	s, err := followStore(ctx, i.cmd, i.path, wallet.Options{Passphrase: passphrase}, func(why error) {
+		if said == "" {
+			listener, err := i.connectAndListen()
+			if err != nil {
+				cancel(err)
+				return
+			}
+			fmt.Fprintf(i.cmd.OutOrStdout(), "Standing by for %s at %s://%s\n", i.path, i.scheme, listener.Addr())
+			refusing.Go(func() { cancel(service.StandBy(ctx, listener, i.TLS, i.Log)) })
+		}
+		if why.Error() != said {
+			said = why.Error()
+			i.Log.Info("standing by", "because", said)
+		}
+	})
+	if err != nil && said != "" && i.cmd.Context().Err() != nil {
+		return nil, errStandbyStopped
+	}
+	return s, err
+}
+
+var errStandbyStopped = errors.New("the standby was told to stop")
 
 func grantCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "grant CALLER ROLE", Short: "Let a program call the service, and print its token", Args: takes(2)}

@@ -20,6 +20,8 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
+const commandVariable = "KESTREL_WALLET_COMMAND"
+
 func TestMain(m *testing.M) {
 	local.Main(cli.Kestrel)
 	if os.Getenv(victimVariable) != "" {
@@ -27,6 +29,10 @@ func TestMain(m *testing.M) {
 	}
 	if os.Getenv(serviceVariable) != "" {
 		beService()
+	}
+	if os.Getenv(commandVariable) != "" {
+		cli.Kestrel()
+		os.Exit(0)
 	}
 	m.Run()
 }
