@@ -5,7 +5,7 @@
 ## The problem
 
 An old copy of a store, or a twin that runs beside it, can pay a key or accept a receipt again ([1000](bugs/1000-machine-is-put-back.md), [1764](bugs/1764-running-old-copy-repeats-calls.md), [2000](bugs/2000-unsent-mark-hides-another.md), [846](bugs/846-mirror-returns.md)).
-A log in PostgreSQL excludes a second writer, but a database that is put back is an old copy too. Marks only detect a copy: two copies can leave the same mark, and each is told that it arrived.
+[A log in PostgreSQL](log-in-postgresql.md) excludes a second writer, but a database that is put back is an old copy too. Marks only detect a copy: two copies can leave the same mark, and each is told that it arrived.
 They are also most of a sale's wait, which is 1.0 s under load and 2.4 to 2.8 s in a quiet store, where the cluster takes 0.15. The target is 500 ms at the median, and 1 s at p99.
 
 A copy from just before a change has the same bytes as a store that crashed then. So any cure must write to the cluster between saving a change and acting on it, and only one copy's write may succeed.
