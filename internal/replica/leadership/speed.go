@@ -21,6 +21,7 @@ type speed struct {
 	keptUpAt time.Duration // when we were last either quick enough or not busy
 	busyAt   time.Duration // when leading would have filled busyShare of our time
 	slow     bool
+	lags     bool // at the last tick we were both outpaced and busy
 }
 
 const (
@@ -52,7 +53,7 @@ func (s *speed) sample(v *Input, stalled bool) {
 	if s.slow { // it stays so until it has been quick, or quiet, for a while
 		s.slow = isOutpaced(v, s.steady) && v.Now-s.busyAt < steadyTime
 	}
-	if !s.slow && (busy <= busyShare || !isOutpaced(v, present)) {
+	if s.lags = busy > busyShare && isOutpaced(v, present); !s.slow && !s.lags {
 		s.keptUpAt = v.Now
 	}
 	s.slow = v.Now-s.keptUpAt > peers.CalmInterval

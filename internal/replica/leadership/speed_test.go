@@ -62,3 +62,9 @@ func TestASlowFollowerIsReluctantUntilItHasBeenQuickForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatBecomesSlowAsItsLeaderVanishesLetsTheOthersStandFirst(t *testing.T) {
+	s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+	s.says[0], s.view.Load = nil, env.Load{Speed: 50, Busy: 0.2}
+	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
+}

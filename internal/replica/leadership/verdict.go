@@ -15,6 +15,7 @@ type verdict struct {
 	fitness peers.Fitness // as last given to Step, which leaves out speed and history
 	gain    gain
 	wasSlow bool // we follow, and are slow; an election has no entries by which to show that this has ended
+	lagged  bool // our machine has been outpaced since the leader fell silent
 
 	complaint     uint64 // the term whose leader we find wanting, or 0
 	complainUntil time.Duration
@@ -37,6 +38,8 @@ func (s *verdict) observeSelf() {
 	}
 	s.gain.acked = v.Own.Acked
 	s.wasSlow = !v.Own.Leads && (ownTime(v.Own) >= allowance || s.wasSlow && last.over)
+	// To let another stand first costs nothing, so in an election a moment's evidence is enough. It then holds, or the turns would keep changing.
+	s.lagged = !s.hasLeader(suspectAfter) && (s.lagged || s.speed.lags)
 }
 
 // judge takes the samples of a tick.
@@ -124,7 +127,7 @@ func (s *verdict) ownFitness() peers.Fitness {
 	switch {
 	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
-	case s.wasSlow, s.speed.slow, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
+	case s.wasSlow, s.speed.slow, s.lagged, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)
 	}
 	return min(fitness, s.fitnessByHistory(v.Own.ID.Site()))
