@@ -106,5 +106,8 @@ func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	}
 }
 
+// Throughput is [peers.Log.Throughput].
+func (r *Replica) Throughput() int { return r.self.Throughput }
+
 // Spread returns [Config.Spread].
 func (r *Replica) Spread() bool { return r.cfg.Spread }

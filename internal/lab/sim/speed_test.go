@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func rob(n *node) { n.Stutter(20*time.Millisecond, 40*time.Millisecond) }
+func rob(n *node) { n.Rob(20*time.Millisecond, 40*time.Millisecond) }
 
 func TestARobbedLeaderGoesWithinASecondAndStaysAway(t *testing.T) {
 	stage(t, setting{load: namedLoad, processors: true}, func(s scene) {
