@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // A scarcity run puts the payday peak through one of the faults of [fault.Scarcity]. It has the benchmark's layout, and
@@ -21,7 +22,6 @@ const (
 )
 
 const (
-	scarcityLength, longScarcityLength = 20 * time.Second, time.Minute
 	// scarcityWatch is how long the usual load goes on after the fault. It sees lost sites return, and leaders move back.
 	scarcityWatch = 20 * time.Second
 	// floodWaiting is how many seconds of its payments the flooding provider keeps.
@@ -37,9 +37,10 @@ type scarcity struct {
 func simulated(real float64) float64 { return real / shrinkage }
 
 func newScarcity(r *run) scarcity {
+	r.Level = release.Newest // since the earlier ones take no questions
 	layout := protocol.Layout{Validators: 1, Checkers: 2, Coordinators: 2, Shards: 2, PartBits: 6}
 	at := func(real float64) capacity {
-		return capacity{rate: simulated(real), layout: layout, validators: simulated(protocol.Sites * realValidator), twoSites: true}
+		return capacity{rate: simulated(real), layout: layout, validators: simulated(protocol.Sites * realValidator), twoSites: true, level: r.Level}
 	}
 	f := &Recovery{Fault: r.result.Fault, Size: cmp.Or(r.Size, 1), Load: float64(realPeak) / realLinks, Scarce: "links"}
 	c := scarcity{&recovery{run: r, figures: f, capacity: at(realCapacity)}, at(realHalfCores).demand()}
@@ -58,10 +59,10 @@ func newScarcity(r *run) scarcity {
 }
 
 func (c scarcity) length() time.Duration {
-	if c.figures.Fault == fault.Overload || c.figures.Fault == fault.RobbedSome { // few of whose draws fall on a leader
-		return times(longScarcityLength, c.figures.Size)
+	if c.figures.Fault == fault.Overload || c.figures.Fault == fault.RobbedSome {
+		return times(fault.LongScarcityLength, c.figures.Size)
 	}
-	return times(scarcityLength, c.figures.Size)
+	return times(fault.ScarcityLength, c.figures.Size)
 }
 
 // mostWaiting allows for a cluster that settles nothing during the fault.
