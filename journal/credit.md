@@ -1,0 +1,50 @@
+# Credit
+
+2027-01-10, from aed72118. Current. It replaces the gate of [one queue](one-queue.md), and most of the shortfall.
+
+## The problem
+
+On fifteen machines, 1952eb96 settled 22,000 to 37,000 payments a second in three overloads of four, through 51 to 59 elections, where its links carry about 210,000.
+Validators verified and forwarded everything for two seconds before they refused anything. A prototype with only a fixed window at the coordinator collapsed too (25,000 to 38,000).
+One with a bound at each validator, of half a second of its recent answers, held 210,000, but made failovers slower (6.4 to 6.9 s, against 4.7), since that bound shrank with the answers.
+
+## The design
+
+- **Credit bounds what has not started.** A validator counts the bytes that it has sent to a coordinator, which says how far that count may go. That is TCP's form, so a lost frame or a new leader needs no state.
+  Time in the logs, retries and doubt hold no credit. So a late answer shrinks nothing, and the total need not know the shards' round trips.
+- **The total is half a second of the rating.** While nothing waits, each validator may use all of it, so a failover's backlog is verified during the election.
+- **The validator gives each stream credit** for a quarter of a second of what it is serving, while credit is short.
+- **Validators compare providers** through one coordinator, ten times a second, and only while credit is short.
+- **Lateness repeats little:** [bug 3000](bugs/3000-lateness-repeats-work.md). **Old payments go first:** [bug 3001](bugs/3001-new-payments-starve-old-ones.md).
+
+## What each step gained
+
+These are from the simulator's faults of scarcity, with `--size` 0.25 for `overload` and 0.5 for the others. Each figure is one seed. A share is of what the links or cores can settle, during the fault and after it.
+The first two rows ran at level 2, where the same links carry about a seventh less, so compare them only with each other.
+
+| step | `overload`: shares; elections | `half-cores`: shares; stamps | `flood`: others refused; longest wait |
+|---|---|---|---|
+| credit between coordinators and validators (acd70ecd) | 0.76, 0.81; 6 | 0.62, 0.75; 1.06 | 5,111; 3.5 s |
+| and credit for streams (5de90340) | 0.80, 0.76; 0 | 0.63, 0.78; 1.12 | 1,965; 10.9 s |
+| at level 0, and providers compared less often (ad076e89) | 0.94, 0.89; 0 | 0.83, 0.93; 1.17 | 1,269; 5.2 s |
+| questions wait for payments that wait for credit; no ages while credit is short (4c084b68) | not run | 0.98, 0.99; 1.11 | 538; 5.2 s |
+| the simulator's payments keep their credit until they are stamped, as real ones do (a8f7d8ae) | 0.98, 0.95; 0 | 0.99, 0.97; 1.08 | 0; 2.3 s |
+
+1952eb96 had shares of 0.75 to 0.89 after `overload` with up to 8 elections, 0.69 to 0.87 with 4 to 19 elections in `half-cores`, and 7 s in `flood`.
+`robbed-two-sites` took 1.6 to 1.9 s at every step, where it took 3.4 and 4.2. Much of that is the rule for slow machines, and we did not separate the two.
+Nor were the end of the pace of 1.25 (93a50e36) and the window that keeps its size through pauses (cbb8768a) measured by themselves, beyond twelve seeds of the timed faults that did not change.
+
+REAL
+
+## What failed
+
+- **We thought that refusals would do for clients.** But each payment has a question at a second site. Those about refused payments, and those asked after the answer, went through the log, and evicted leaders.
+  Released clients are still refused, and in a backlog their questions now get "overloaded" without a place in the log.
+- **Credit hid the offered load from the shortfall,** so a thin leader stayed. One that has little credit left is now held to its rating.
+- **The shortfall could not go altogether.** A leader that was idle cannot tell a thin link of its own from a rating that is too high ([335](bugs/335-burst-under-a-high-rating.md)). It now needs heartbeats that show a full link.
+- **Holding a second thin leader to the usual load,** so that the leaders scatter (1cd288a9, reverted), made ten elections and waits of 8.9 s. Leaving all but idle leaders to their followers was better.
+- **A window fixed by the rating** was not built. It evicted six leaders in the prototype when the rating was 2.7 times too high, and a router overflows before a heartbeat or a socket shows it ([119](bugs/119-burst-evicts-a-shards-leader.md)). So the windows still measure their paths.
+
+## What is left
+
+[Bug 3002](bugs/3002-limits-of-credit.md).
