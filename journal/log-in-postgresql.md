@@ -30,14 +30,14 @@ Each record is sealed to the one before, so a record that is changed, moved or l
 
 The cluster, the instances, the database's servers and the callers all shared three cores and one disk, on a machine whose load was near 200. So waits are long, and the database's round trip is a socket's.
 
-`TestABankOnADatabaseOutlivesItsMachines` has 100 callers sell without a pause, with no delay between the cluster's sites. It times each fault until a whole sale that began after it has ended, which takes 1.0 s with no fault. The books agreed in each run.
+`TestABankOnADatabaseOutlivesItsMachines` has 100 callers sell without a pause, with no delay between the cluster's sites. It times each fault until a whole sale that began after it has ended, which takes 0.9 to 1.9 s with no fault. The books agreed in each run.
 
-| fault | seconds |
+| fault | seconds, in three runs |
 |---|---|
-| the writer is killed, and its files are removed | 3.4 |
-| the writer is paused | 3.0 |
-| the primary is frozen, and a standby is promoted | 2.4 |
-| the writer is told to stop | 1.6 |
+| the writer is killed, and its files are removed | 3.4, 3.4, 3.9 |
+| the writer is paused | 3.0, 3.3, 2.8 |
+| the primary is frozen, and a standby is promoted | 2.4, 3.1, 2.2 |
+| the writer is told to stop | 1.6, 3.1, 1.2 |
 
 A bank of a million owners, of whom 2,000 traded, ran on the `reference` network, with one standby of each kind. Each figure is of 10 s.
 
@@ -49,11 +49,14 @@ A bank of a million owners, of whom 2,000 traded, ran on the `reference` network
 | the standby; both of the database's servers | | 0.5, 0.4 ms; 0.7, 0.7 ms |
 | the log's growth for a sale | | 2.7 KB |
 
-Moving that bank in took 2.2 and 1.5 s, for a snapshot of 23 MB. A new file took 5.2 and 4.5 s. **Under that overload, the first sale after the writer's loss took 5.9 s,** of which a sale by itself takes 3.
+Moving that bank in took 2.2 and 1.5 s, for a snapshot of 23 MB. A new file took 5.2 and 4.5 s. 
+
+**There the first whole sale after the writer's loss ended 5.3 s later, and 5.9 s under the overload, which misses the target of 5.** The standby waits 2 s. The rest is mostly a new writer's look, and the two marks that a store which has just opened leaves for a change. [The fence](one-fence.md) would remove both.
 
 ## Wrong guesses
 
 - We first had the standby wait 2.5 s. Sales then resumed 4.2 s after a loss, since the new writer's look and marks come on top, and that left too little slack.
+- Giving up a snapshot let its pieces be dropped, while its last statement could still be waiting to publish it. The log's row now names the one snapshot that may be published.
 - A writer can lose its lease between a commit and its answer. We first gave the plain error for that, which tells a caller that nothing was saved.
 
 ## What is left
@@ -62,5 +65,4 @@ Moving that bank in took 2.2 and 1.5 s, for a snapshot of 23 MB. A new file took
 - There is one partition. A log has a name, and all else is by log, so each partition can be a store with a log, a writer and standbys of its own. Routing calls to it, and one feed over all, are not designed.
 - No record is ever removed. One that is older than the snapshot serves only to show that an old file belongs to this history, for which its id would do.
 - The snapshot is read back once, and not again until it is needed.
-- A writer whose own disk hangs goes on renewing its lease.
 - Each append changes one row. A long transaction in the same database, such as a dump, keeps that row's old versions, which may slow appends. We did not measure that.

@@ -92,7 +92,7 @@ A stale store converts when it is accepted. A store with no mirror stays unfence
 ## What it deletes
 
 `wallet/{fence,looks,salemark,slowmarks,uptime}.go`, and `kv/{seen,heirs,current}.go` with the cache directory and its notes: about 1,300 lines. Half of `marks.go` stays for the conversion.
-**They can go only if the new wallet refuses to pay below level 3,** so that banks upgrade after the cluster is finalised. Otherwise both fences must be kept until no such cluster is left. We propose the refusal, since a released wallet keeps working meanwhile.
+**They can go only if the new wallet refuses to pay below level 3,** so that banks upgrade after the cluster is finalised. Otherwise both fences must be kept until no such cluster is left. **We have decided on the refusal,** since a released wallet keeps working meanwhile. The changelog will give that step.
 
 ## What it does not mend
 

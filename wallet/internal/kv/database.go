@@ -75,6 +75,17 @@ func (db *DB) commitToDatabase(inner *bolt.Tx, records [][]byte) error {
 	return db.commitStore(inner)
 }
 
+// stuckAfter is longer than a sound commit takes, even while the database fails over. Tests lower it.
+var stuckAfter = 30 * time.Second
+
+// watchCommit has the writer resign unless done is called in time. With a disk that hangs, it would otherwise keep its lease for ever.
+func (db *DB) watchCommit() (done func() bool) {
+	if db.writer == nil {
+		return func() bool { return true }
+	}
+	return time.AfterFunc(stuckAfter, func() { db.writer.Resign(errors.New("a commit is stuck, perhaps on this machine's disk")) }).Stop
+}
+
 // awaitLease keeps a writer that may have been replaced from answering with what it has read.
 func (db *DB) awaitLease() error {
 	if db.writer != nil {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"golang.org/x/crypto/chacha20poly1305"
@@ -110,8 +111,10 @@ func (f *fleet) snapshot(db *DB) {
 }
 
 func TestEveryFileOfADatabaseHasEveryCommitWhenItTakesOver(t *testing.T) {
-	defer func(rows int, bytes int64) { sweepRows, leastTailBytes = rows, bytes }(sweepRows, leastTailBytes)
-	sweepRows, leastTailBytes = 200, 1 // so that snapshots are taken, and meet a backlog
+	defer func(rows int, bytes int64, wait time.Duration) {
+		sweepRows, leastTailBytes, snapshotInterval = rows, bytes, wait
+	}(sweepRows, leastTailBytes, snapshotInterval)
+	sweepRows, leastTailBytes, snapshotInterval = 200, 1, time.Millisecond // so that snapshots are taken, and meet a backlog
 	g := postgres.Start(t, 0)
 	f := newFleet(t, g.Primary)
 	must(0, f.onFiles("a").MoveToDatabase(t.Context(), f.database))
@@ -125,16 +128,25 @@ func TestEveryFileOfADatabaseHasEveryCommitWhenItTakesOver(t *testing.T) {
 		}
 		var both sync.WaitGroup
 		both.Go(func() { must(0, standby.Lead(t.Context(), func(error) {})) })
-		for range 4 {
-			f.write(writer, 20)
-			f.snapshot(writer)
-		}
+		var snapshots sync.WaitGroup
+		ctx, stop := context.WithCancel(t.Context())
+		snapshots.Go(func() {
+			writer.KeepSnapshots(ctx, func(err error) {
+				if ctx.Err() == nil {
+					t.Error(err)
+				}
+			})
+		})
+		f.write(writer, 80)
+		stop()
+		snapshots.Wait()
+		f.snapshot(writer)
 		writer.Close()
 		both.Wait()
 		writer = standby
 		f.compare(writer)
 	}
-	g.Primary.Await(`SELECT count(DISTINCT snapshot) = 1 AND count(*) > 1 FROM kestrel_snapshot_pieces`)
+	g.Primary.Await(`SELECT count(DISTINCT snapshot) = 1 FROM kestrel_snapshot_pieces`)
 	g.Primary.Await(`SELECT count(*) = 0 FROM (SELECT sealed FROM kestrel_records UNION ALL SELECT sealed FROM kestrel_snapshot_pieces) AS s WHERE position('secret' IN sealed) > 0`)
 	writer.Close()
 
@@ -306,6 +318,30 @@ func TestAWriterThatHasBeenReplacedAnswersNothing(t *testing.T) {
 		if !errors.Is(err, pglog.ErrDeposed) {
 			t.Errorf("a read gave %v", err)
 		}
+	}
+}
+
+func TestAStandbyTakesOverFromAWriterWhoseDiskHangs(t *testing.T) {
+	f := newFleet(t, postgres.Start(t, 0).Primary)
+	must(0, f.onFiles("a").MoveToDatabase(t.Context(), f.database))
+	f.copy("a", "b")
+	writer, standby, hangs, goesOn := f.lead("a"), f.open("b"), make(chan bool), make(chan bool)
+	defer func(wait time.Duration) { stuckAfter, Commit = wait, (*bolt.Tx).Commit }(stuckAfter)
+	stuckAfter, Commit = 2*time.Second, func(tx *bolt.Tx) error {
+		if tx.DB() == writer.store.DB {
+			close(hangs)
+			<-goesOn
+		}
+		return tx.Commit()
+	}
+	f.want["last"] = "row"
+	updated := make(chan error)
+	go func() { updated <- writer.Update(func(tx *Tx) error { tx.Set([]byte("last"), []byte("row")); return nil }) }()
+	<-hangs
+	must(0, standby.Lead(t.Context(), func(error) {}))
+	f.compare(standby)
+	if close(goesOn); !errors.Is(<-updated, ErrUncertain) {
+		t.Error("the old writer's update, which is saved, does not say that it may be")
 	}
 }
 

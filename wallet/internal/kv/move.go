@@ -41,7 +41,7 @@ func (db *DB) MoveToDatabase(ctx context.Context, d Database) error {
 		if err != nil {
 			return err
 		}
-		snapshot, err := db.saveSnapshot(ctx, log, commit, &first)
+		snapshot, err := db.saveSnapshot(ctx, log, commit, rand.Text(), &first)
 		if err != nil {
 			return err
 		}

@@ -67,7 +67,11 @@ func (db *DB) snapshotIfDue(ctx context.Context, log *pglog.Log) error {
 	last, err := db.openManifest(head.Manifest)
 	if err == nil && head.TailBytes <= max(last.Bytes, leastTailBytes) {
 		return nil
-	} else if err == nil { // or each try that fails would leave more
+	}
+	id, isReadable := rand.Text(), err == nil
+	if err := log.BeginSnapshot(ctx, db.writer, head, id); err != nil {
+		return err
+	} else if isReadable { // or each try that fails would leave more
 		if err := log.DropOtherPieces(ctx, db.writer, pglog.Snapshot{ID: last.ID, Manifest: head.Manifest}); err != nil {
 			return err
 		}
@@ -82,7 +86,7 @@ func (db *DB) snapshotIfDue(ctx context.Context, log *pglog.Log) error {
 	if err != nil {
 		return err
 	}
-	s, err := db.saveSnapshot(ctx, log, commit, nil)
+	s, err := db.saveSnapshot(ctx, log, commit, id, nil)
 	if errors.Is(err, ErrDamaged) {
 		return db.stop(err)
 	} else if err != nil {
@@ -95,8 +99,8 @@ func (db *DB) snapshotIfDue(ctx context.Context, log *pglog.Log) error {
 }
 
 // saveSnapshot saves the pieces of a commit, ends its transaction, and reads them back. They stand for that commit's position unless another is given.
-func (db *DB) saveSnapshot(ctx context.Context, log *pglog.Log, commit *bolt.Tx, as *position) (pglog.Snapshot, error) {
-	m, err := db.savePieces(ctx, log, commit)
+func (db *DB) saveSnapshot(ctx context.Context, log *pglog.Log, commit *bolt.Tx, id string, as *position) (pglog.Snapshot, error) {
+	m, err := db.savePieces(ctx, log, commit, id)
 	for i := 0; i < m.Pieces && err == nil; i++ {
 		_, err = db.readPiece(ctx, log, m, i)
 	}
@@ -106,11 +110,11 @@ func (db *DB) saveSnapshot(ctx context.Context, log *pglog.Log, commit *bolt.Tx,
 	return pglog.Snapshot{ID: m.ID, Pieces: m.Pieces, Manifest: Seal(db.keys.Mirror, must(json.Marshal(m)), manifestContext)}, err
 }
 
-func (db *DB) savePieces(ctx context.Context, log *pglog.Log, commit *bolt.Tx) (m manifest, err error) {
+func (db *DB) savePieces(ctx context.Context, log *pglog.Log, commit *bolt.Tx, id string) (m manifest, err error) {
 	defer db.store.catchDamage(&err)()
 	defer commit.Rollback()
 	saved := db.readState(commit)
-	m = manifest{At: saved.Position, ID: rand.Text()}
+	m = manifest{At: saved.Position, ID: id}
 	var piece []byte
 	saveFrom := func(bytes int) {
 		if len(piece) >= bytes && err == nil {

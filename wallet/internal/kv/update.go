@@ -312,6 +312,7 @@ func (db *DB) await(g *group) error {
 }
 
 func (db *DB) commitGroup() {
+	defer db.watchCommit()()
 	db.mu.Lock()
 	g, err := db.open, db.broken
 	db.open = &group{number: g.number + 1, writes: make([]edit, 0, len(g.writes)), done: make(chan struct{})}

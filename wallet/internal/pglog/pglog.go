@@ -37,6 +37,7 @@ CREATE TABLE IF NOT EXISTS kestrel_logs (
 	last_id        bytea NOT NULL,
 	confirmed      bigint NOT NULL,                         -- the records up to this one are on a second server
 	snapshot       bytea NOT NULL,                          -- its manifest
+	next_snapshot  text,                                    -- the only one that may take its place
 	tail_bytes     bigint NOT NULL DEFAULT 0                -- of the records after the snapshot
 );
 CREATE TABLE IF NOT EXISTS kestrel_records (

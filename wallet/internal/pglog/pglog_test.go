@@ -258,6 +258,18 @@ func TestAWriterLeavesAPrimaryThatHasBeenReplacedAndStillAnswers(t *testing.T) {
 	}
 }
 
+func TestASnapshotThatWasGivenUpCannotBePublishedLate(t *testing.T) {
+	t.Parallel()
+	l := create(t, postgres.Start(t, 0).Address(), true)
+	w, head := claim(t, l), must(l.Head(t.Context()))
+	must(0, l.BeginSnapshot(t.Context(), w, head, "given up"))
+	must(0, l.SavePiece(t.Context(), "given up", 0, []byte("piece")))
+	must(0, l.BeginSnapshot(t.Context(), w, head, "next"))
+	if l.Publish(t.Context(), w, head, Snapshot{"given up", 1, []byte("late")}) == nil {
+		t.Error("it was published, though its pieces may be being dropped")
+	}
+}
+
 func TestABadAddressOrNameFailsAtOnce(t *testing.T) {
 	t.Parallel()
 	g := postgres.Start(t, 0)

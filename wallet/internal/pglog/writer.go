@@ -106,7 +106,7 @@ func (w *Writer) write(l *Log, bytes int, statement string, args ...any) error {
 		err = errRefused
 	}
 	if err != nil {
-		w.end(fmt.Errorf("%w: %w", ErrDeposed, err))
+		w.Resign(err)
 		return w.Err()
 	}
 	w.mu.Lock()
@@ -135,9 +135,12 @@ func (w *Writer) AwaitLease() error {
 	}
 }
 
+// Resign ends the writer at once, so that another can claim the log when its lease has run out.
+func (w *Writer) Resign(why error) { w.end(fmt.Errorf("%w: %w", ErrDeposed, why)) }
+
 // Close ends the writer, and frees the log if it can, so that the next need not wait. No append may be under way.
 func (w *Writer) Close() {
-	w.end(fmt.Errorf("%w: it has been closed", ErrDeposed))
+	w.Resign(errors.New("it has been closed"))
 	w.renewing.Wait()
 	defer w.appends.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), silenceBeforeClaim)
