@@ -336,7 +336,9 @@ func TestAStandbyTakesOverFromAWriterWhoseDiskHangs(t *testing.T) {
 	}
 	f.want["last"] = "row"
 	updated := make(chan error)
-	go func() { updated <- writer.Update(func(tx *Tx) error { tx.Set([]byte("last"), []byte("row")); return nil }) }()
+	go func() {
+		updated <- writer.Update(func(tx *Tx) error { tx.Set([]byte("last"), []byte("row")); return nil })
+	}()
 	<-hangs
 	must(0, standby.Lead(t.Context(), func(error) {}))
 	f.compare(standby)
