@@ -1,6 +1,6 @@
 # Quick tests for everyone, and the rest in CI
 
-2027-01-05, at 8e34e9f. The last section, "Twenty minutes", describes today's design.
+2027-01-05, at 8e34e9f. The sections "Twenty minutes" and "Packing the cores" describe today's design.
 
 **Problem.** `go test ./...` is the README's second command. On two cores of a busy machine it took 13 minutes and 16 GB, and two of
 the chaos tests failed. CI ran its steps one after another, and drew its seeds at random,
@@ -327,3 +327,49 @@ Under the race detector `TestAWaitForNoTimeEndsAtOnce` crashed in 10 of 10 runs 
 
 **Options not taken.** Go 1.26.12 has the same `runtime/time.go`. In 1.27.5 each processor uses its own state, which is the real cure, but a new release of Go needs a full round of tests.
 One thread for each bubble would hide the fault, and weaken the tests. Until Go is raised, code that is tested in a bubble should neither set nor look at a timer that is already due.
+
+## Packing the cores
+
+2027-01-10, from 1952eb96. **Problem.** A run took 35 to 44 minutes, and the aim is 25. The machine was shared, at a load of 60 to 270, so no whole run was made.
+`.ci/run --list` now replays the recorded costs through the real scheduler, and we judged by that. **It is hopeful:** it gives the old schedule 1,974 s, where the best real run took 2,105 s.
+
+| change, each on top of the last | live jobs end, s | all end, s |
+|---|---|---|
+| none | 1,530 | 1,974 |
+| Sleepers count for what they use once they have started. A job may overtake a large one that it does not delay. Simulations wait for the builds. The independent plans have five cores. | 1,344 | 1,726 |
+| A job that has just started no longer counts twice in the measured load. | 1,294 | 1,696 |
+| Small jobs come right after the very long ones, so that most failures show early. | 1,278 | 1,703 |
+| 360 quick tests are jobs of their own, as below. | 1,336 | 1,715 |
+
+**That is 29 minutes, and misses the aim.** The jobs that share cores take about 41,000 core-seconds, which is 21 minutes of all 32. The quiet ones then need over six.
+Twenty-five minutes needs about 7,000 core-seconds less, some of them from real clusters.
+
+| tried for that | result |
+|---|---|
+| Live jobs may use 22 cores, and not 20. | 30 to 70 s in the replay. Not taken, since starved clusters have failed more runs than anything else. |
+| Fewer threads for each node of a test | One attack took 9.2, 9.7 and 11.5 core-seconds with 32, 8 and 2, on three cores. Not taken. |
+| Hot spots of the simulator | There are none. In 31 seeds no function took 4% by itself. `Replica.refresh` with its callees took 9%, allocation 13%, and the checks after each event 5%. |
+| Fewer collections in simulated tests | `GOGC=400` saved 12% of some stories. Not taken, since four of those tests already need 6 to 24 GB. |
+| The flips of the working state on 2 threads, and not 32 | 99 core-seconds in place of 122, for 36 flips. Not built: the test would have to be cut up by its subtests' names. |
+| **A better search for the seeds that catch a planted bug** | Taken; see below. The recorded cost is not yet lowered for it. |
+
+**Planted bugs.** Only seven of 780 need a build of their own, so the cost is the search. Any change to what nodes send makes `seeds.txt` stale, and a fresh search needs about 2,500 seeds of 3 s each.
+A seed keeps its topology and its mix of faults, so the file now holds up to 20 seeds that have ever caught each bug. Seeds run one to a process, and stop as soon as enough have failed.
+With stale seeds the 25 bugs took 4,030 core-seconds on the crowded machine, against an estimate of 7,000. The old search was not run beside it.
+
+**Levels.** 400 of the 480 seeds now run at the newest level, and `waits` runs at both. At 1952eb96 and level 2, 800 seeds from 3700100000 passed.
+So did 120 of `waits` from 3700000000, whose longest waits were 1,662 ms under `stutter`, 1,625 under `thin` and 1,618 under `starved`.
+
+**For merges,** `.ci/run quick` chooses jobs by the imports of what has changed. A change to `protocol` touches nearly everything, so it also has a limit of time, and says what it left out.
+`--failed` keeps the seed of the run that failed, since a repair changes the tree, and would otherwise draw another.
+
+**The quick tests, a fourth time.** With an empty cache on the crowded machine, building, vetting and linking them took 630 core-seconds, and running them 970. We moved 360 tests of a second or so behind `long || tooling`.
+The whole command then took 850 core-seconds, and 610 s on two cores that another run was using too. A crowded core does perhaps half as much, but **five minutes on two idle cores is not shown.**
+
+**Three eased tests,** judged by a second reader:
+
+| test | verdict |
+|---|---|
+| The independent plans | They have five cores again. [Bug 2400](bugs/2400-pings-pile-up-for-a-returning-site.md), for which they failed there, is mended. |
+| `TestKilledWalletLosesNoCoinAndCountsNoneTwice` | Without the race detector, its lives go by the clock again. Three runs confirmed 226 to 302 payments, of the 100 needed. With the detector they still wait for answers: two runs of the old form on three crowded cores made only the one merge that it needs. |
+| `TestABurstEvictsNobody` | It keeps its eight cores, which is laxer. On three crowded cores it took 2.6 and 3.9 s, against 3. It can return once the flow control gives it slack. |
