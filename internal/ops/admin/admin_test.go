@@ -41,6 +41,7 @@ func serve(t *testing.T, ready bool) string {
 		Backups: []health.Backup{{Name: "default"}},
 	}
 	report.Validator.Waits.Add(90*time.Millisecond, 2)
+	report.Stages = []health.StageWaits{{Stage: health.Voting, Peer: "shard-0"}}
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	credential := must(authority.Issue(self.Role, self.String()))
 	port := Port{Cluster: new(cluster.Cluster), Credential: credential, Report: func() health.Report { return report }, Log: slog.New(slog.DiscardHandler)}

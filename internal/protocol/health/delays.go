@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -54,11 +53,11 @@ func (s *Status) findDelays(reports []Report) {
 	} else {
 		s.Slowest = fmt.Sprintf("The longest wait is at %s, for %s: %.0f ms.", worst.Slowest, worst.For, worst.SlowestMeanMS)
 	}
-	s.Slowest += hindrance(reports, "%s had no processor, or too much to do, for %.0f%% of the time.", 100*notableHoldUp, func(r Report) float64 {
+	s.Slowest += hindrance(reports, "%s had no processor, or too much to do, for up to %.0f%% of the time.", 100*notableHoldUp, func(r Report) float64 {
 		held := r.StageOf(HeldUp)
 		return min(100*held.Recent.Total.Seconds()/max(held.Span, time.Second).Seconds(), 100)
 	})
-	s.Slowest += hindrance(reports, "%s took %.0f ms for each sync of the disk.", notableSyncMS, func(r Report) float64 { return r.StageOf(Syncing).meanMS() })
+	s.Slowest += hindrance(reports, "%s took up to %.0f ms for each sync of the disk.", notableSyncMS, func(r Report) float64 { return r.StageOf(Syncing).meanMS() })
 }
 
 func delayAt(stage Stage, reports []Report) Delay {
@@ -87,7 +86,6 @@ func (w StageWaits) with(other StageWaits) StageWaits {
 
 // hindrance returns a sentence on the nodes whose figure is notable and near the worst, or nothing if there are none.
 func hindrance(reports []Report, format string, notable float64, figure func(Report) float64) string {
-	const mostNamed = protocol.Sites
 	ranked := slices.SortedStableFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(figure(b), figure(a)) })
 	worst := figure(ranked[0])
 	var names []string
@@ -99,9 +97,5 @@ func hindrance(reports []Report, format string, notable float64, figure func(Rep
 	if len(names) == 0 {
 		return ""
 	}
-	who := strings.Join(slices.Sorted(slices.Values(names[:min(len(names), mostNamed)])), ", ")
-	if len(names) > mostNamed {
-		who += fmt.Sprintf(" and %d more", len(names)-mostNamed)
-	}
-	return " " + fmt.Sprintf(format, who, worst)
+	return " " + fmt.Sprintf(format, list(names), worst)
 }

@@ -46,12 +46,12 @@ func TestTheStatusNamesWhatIsSlowest(t *testing.T) {
 	}
 	for want, more := range map[string][]Report{
 		"The longest wait is for the votes of shard-0: 70 ms.": nil,
-		"The longest wait is for the votes of shard-1: 3000 ms. shard-1-a, shard-1-b had no processor, or too much to do, for 75% of the time.": {
+		"The longest wait is for the votes of shard-1: 3000 ms. shard-1-b and shard-1-a had no processor, or too much to do, for up to 75% of the time.": {
 			at(protocol.Coordinator, 1, 2, StageWaits{Stage: Voting, Peer: "shard-1", Open: waitsOf(3*time.Second, 5)}),
 			at(protocol.Shard, 1, 0, StageWaits{Stage: HeldUp, Recent: waitsOf(300*ms, 9), Span: 4 * time.Second}),
 			at(protocol.Shard, 1, 1, StageWaits{Stage: HeldUp, Recent: waitsOf(300*ms, 10), Span: 4 * time.Second}),
 		},
-		"The longest wait is at coordinator-1-c, for a majority to save each entry: 400 ms. coordinator-1-d took 350 ms for each sync of the disk.": {
+		"The longest wait is at coordinator-1-c, for a majority to save each entry: 400 ms. coordinator-1-d took up to 350 ms for each sync of the disk.": {
 			at(protocol.Coordinator, 1, 2, StageWaits{Stage: Replicating, Recent: waitsOf(400*ms, 5)}),
 			at(protocol.Coordinator, 1, 3, StageWaits{Stage: Syncing, Recent: waitsOf(350*ms, 5)}),
 		},
