@@ -88,3 +88,7 @@ Every node keeps a histogram for each of its stages, and reports it with the wai
   It understates a host that steals in slices of under 4 ms: node14 lost 63% and showed 4%. Its `apply` and `disk` were two to five times the median's.
 - The validator used to time a whole call by its first answer, which is the quickest. It now times each payment, for one more reading of the clock.
 - The status's level does not depend on any of this. A slow cluster is still `healthy`, and the status now says why it is slow.
+
+## The second question for separate machines
+
+The prototype of the control passed in the simulator and collapsed on machines. Do credit and the new rules for leaders hold there, through the same four troubles?
