@@ -13,6 +13,9 @@ import (
 // creditTime is how much of a flow's service may be waiting or on its way. It is more than a round trip and a batch interval.
 const creditTime = timing.Repeat
 
+// leastCreditBytes is what a stream may send beyond that, so that its credit can grow. A client has many streams, so it is little.
+const leastCreditBytes = 8 * ordinaryBytes
+
 // A credit is one stream's.
 type credit struct {
 	received  uint64 // payments, in all
@@ -48,6 +51,6 @@ func (q *Queue) CreditOf(f *Flow, now time.Time) uint64 {
 	if c.told = now.Sub(c.heldAt) < timing.Failover || now.Sub(q.shortAt) < creditTime; !c.told {
 		return 0
 	}
-	room := int(c.servedBy(now)) + max(jobBytes/max(c.itemBytes, ordinaryBytes), 1)
+	room := int(c.servedBy(now)) + max(leastCreditBytes/max(c.itemBytes, ordinaryBytes), 1)
 	return max(c.received+uint64(room), uint64(c.queued)+1) - uint64(c.queued)
 }
