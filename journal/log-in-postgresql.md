@@ -59,6 +59,11 @@ Moving that bank in took 2.2 and 1.5 s, for a snapshot of 23 MB. A new file took
 - Giving up a snapshot let its pieces be dropped, while its last statement could still be waiting to publish it. The log's row now names the one snapshot that may be published.
 - A writer can lose its lease between a commit and its answer. We first gave the plain error for that, which tells a caller that nothing was saved.
 
+## A second reader's attack
+
+It found three faults within minutes, each with a test: [3850](bugs/3850-refill-overwrites-a-file.md), [3851](bugs/3851-standby-takes-a-database-that-is-behind.md) and [3852](bugs/3852-server-that-can-have-no-standby.md).
+By reading, it also found that a refill never asked the old database, and that a late append could lower the number of the last confirmed record. All are mended.
+
 ## What is left
 
 - **A database that is put back is noticed only by a file that is ahead of it, or by marks.** [The fence](one-fence.md) is to mend that.

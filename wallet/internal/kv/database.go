@@ -2,9 +2,11 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -17,14 +19,17 @@ import (
 // A store can keep its log in a database in place of a mirror. Each commit is then one sealed record, which the database has before the file.
 // So any number of files, on any machines, are each a prefix of one history. One is the writer. The others can only follow, and take its place.
 //
-// A file whose last record the database lacks shows that the database has gone back, and is never used with it.
+// A file whose last record the database lacks shows that the database has gone back, and is never used with it. If it is the longer, it keeps all others out too.
 
 // followInterval is how often a standby asks for new records.
 const followInterval = 100 * time.Millisecond
 
 // ErrWentBack means that a database lacks a commit that a file has.
-var ErrWentBack = errors.New("the database lacks changes that this wallet file has, so it has been put back from a backup, or has failed over to a server that was behind. " +
-	`Keep the file, and stop every instance. Bring the latest database back, or give the latest file an empty one with "kestrel wallet database --refill"`)
+var ErrWentBack = errors.New("the database lacks changes that this wallet file or another has: it has been put back from a backup, has failed over to a server that was behind, or has been replaced. " +
+	`Keep every file, and stop every instance. Bring the latest database back, or give the latest file an empty one with "kestrel wallet database --refill"`)
+
+// errRefilled is for a file from before a refill. Nothing shows whether the file that refilled the log had all that this one has.
+var errRefilled = errors.New(`the database's log was begun again from another wallet file: keep this one, which may have what that lacked, and make a new one with "kestrel wallet restore --database"`)
 
 // A Database says where a log is.
 type Database struct {
@@ -106,7 +111,9 @@ func (db *DB) Lead(ctx context.Context, standBy func(why error)) error {
 	defer log.Close()
 	for {
 		head, err := db.follow(ctx, log)
-		if err == nil && head.IsFree {
+		if err == nil && head.IsEnded {
+			return ErrWentBack
+		} else if err == nil && head.IsFree {
 			if err = db.claim(ctx, log); err == nil {
 				return nil
 			}
@@ -193,14 +200,20 @@ func (db *DB) follow(ctx context.Context, log *pglog.Log) (pglog.Head, error) {
 // needsSnapshot fails unless the file is a prefix of the log. It reports whether the snapshot is the only way on, or the shorter.
 func (db *DB) needsSnapshot(ctx context.Context, log *pglog.Log, head pglog.Head, m manifest) (bool, error) {
 	at := db.state.Position
-	if at.Number == 0 || at.Lineage != m.At.Lineage && at.precedes(m.At.Lineage) { // the log was refilled from a later file
+	if at.Number == 0 {
 		return true, nil
+	} else if !at.Lineage.includes(m.At.Lineage) {
+		return false, errRefilled
+	} else if at.Lineage != m.At.Lineage { // the database is from before this file's refill
+		_, err := log.EndIfBefore(ctx, math.MaxInt64)
+		return false, cmp.Or(err, ErrWentBack)
 	}
 	if !at.isAt(head.Last) {
 		if has, err := log.Has(ctx, at.inLog()); err != nil {
 			return false, err
 		} else if !has {
-			return false, ErrWentBack
+			_, err := log.EndIfBefore(ctx, at.Number)
+			return false, cmp.Or(err, ErrWentBack)
 		}
 	}
 	if db.state.Database.Unloaded || at.Number >= m.At.Number {

@@ -195,22 +195,19 @@ func TestAFileShowsThatItsDatabaseWasPutBackAndCanRefillAnother(t *testing.T) {
 	db.Close()
 	backup.Start()
 	putBack := Database{backup.Address(), true}
-	refused := func() {
-		db := f.open("a")
-		defer db.Close()
-		db.state.Database.Database = putBack
-		if err := db.Lead(t.Context(), func(error) {}); err != ErrWentBack {
-			t.Fatalf("the file that is ahead gave %v", err)
-		}
-	}
-	refused()
 	forked, other := f.open("forked"), *f
 	must(0, forked.UseDatabase(t.Context(), putBack))
 	must(0, forked.Lead(t.Context(), nil))
 	other.want = make(map[string]string)
 	other.write(forked, 5) // so the other history is now the longer
+	db = f.open("a")
+	db.state.Database.Database = putBack
+	if err := db.Lead(t.Context(), nil); err != ErrWentBack {
+		t.Fatalf("the file of the lost history gave %v", err)
+	}
+	db.Close()
+	other.write(forked, 1) // which that file has not stopped
 	forked.Close()
-	refused()
 
 	if err := f.open("a").MoveToDatabase(t.Context(), putBack); err != pglog.ErrExists {
 		t.Fatalf("refilling a database that has the log gave %v", err)
@@ -218,13 +215,46 @@ func TestAFileShowsThatItsDatabaseWasPutBackAndCanRefillAnother(t *testing.T) {
 	backup.Exec(`CREATE DATABASE empty`)
 	f.database = Database{backup.Address() + " dbname=empty", true}
 	must(0, f.open("a").MoveToDatabase(t.Context(), f.database))
-	if err := f.open("forked").UseDatabase(t.Context(), f.database); err != ErrWentBack {
-		t.Errorf("a file of the other history gave %v", err)
+	for _, name := range []string{"forked", "behind"} {
+		if err := f.open(name).UseDatabase(t.Context(), f.database); err != errRefilled {
+			t.Errorf("a file from before the refill gave %v", err)
+		}
 	}
-	db = f.open("behind")
-	must(0, db.UseDatabase(t.Context(), f.database))
-	must(0, db.Lead(t.Context(), nil))
-	f.compare(db)
+	must(0, f.restore("new"))
+	f.compare(f.lead("new"))
+}
+
+func TestARefillNeitherDropsWhatTheOldDatabaseHasNorLeavesItInUse(t *testing.T) {
+	g := postgres.Start(t, 0)
+	f := newFleet(t, g.Primary)
+	must(0, f.onFiles("a").MoveToDatabase(t.Context(), f.database))
+	f.copy("a", "standby")
+	db := f.lead("a")
+	f.write(db, 1)
+	db.Close()
+	g.Primary.Exec(`CREATE DATABASE empty`)
+	empty := Database{g.Address() + " dbname=empty", true}
+	if err := f.open("standby").MoveToDatabase(t.Context(), empty); err != errFileIsBehind {
+		t.Fatalf("a refill from a file that is behind gave %v", err)
+	}
+	must(0, f.open("a").MoveToDatabase(t.Context(), empty))
+	if err := f.open("standby").Lead(t.Context(), nil); err != ErrWentBack {
+		t.Errorf("the old database gave %v", err)
+	}
+	f.compare(f.lead("a"))
+}
+
+func TestAWriterEndsALogThatHasGoneBackBeneathIt(t *testing.T) {
+	g := postgres.Start(t, 0)
+	f := newFleet(t, g.Primary)
+	must(0, f.onFiles("a").MoveToDatabase(t.Context(), f.database))
+	f.copy("a", "standby")
+	f.write(f.lead("a"), 1)
+	g.Primary.Exec(`DELETE FROM kestrel_records WHERE number > 1; UPDATE kestrel_logs SET last_number = 1, last_id = first_id, confirmed = 1`)
+	if err := f.open("standby").Lead(t.Context(), func(error) {}); err != ErrWentBack {
+		t.Errorf("the standby gave %v", err)
+	}
+	must(0, f.restore("new")) // so that the log is not lost if every file is
 }
 
 // failCommit makes one of the next commits of any file fail, before it lands or after.

@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"kestrel.example/kestrel/wallet/internal/pglog"
 )
@@ -11,10 +13,15 @@ import (
 // databaseAsMirror is what a mirror that has been replaced, or a note, says in place of the next mirror's path.
 const databaseAsMirror = "the wallet's log in PostgreSQL"
 
+// oldLogPatience is how long a refill waits for the old database, which is usually gone.
+const oldLogPatience = 3 * time.Second
+
+var errFileIsBehind = errors.New("the old database still answers, and has changes that this wallet file lacks: stop every instance, and use the last writer's file. To give those changes up, stop that database")
+
 // MoveToDatabase begins a log with all that the store has, in a database that has none for it, and closes the store. The store may have
 // had a mirror, which must be open, or another database. The order of the writes never leaves two histories that can both go on:
 //
-//  1. A snapshot is saved, and read back. Until the next step, a failure changes nothing.
+//  1. A snapshot is saved, and read back. Until the next step, a failure changes nothing, except that an old database's log has been ended.
 //  2. The store names the database. From here on, opening the store finishes the move.
 //  3. The mirror is marked as replaced.
 //  4. The log is created, and can have a writer.
@@ -33,6 +40,9 @@ func (db *DB) MoveToDatabase(ctx context.Context, d Database) error {
 		}
 		db.stop(errClosed)
 		if err := log.Prepare(ctx); err != nil {
+			return err
+		}
+		if err := db.endOldLog(ctx); err != nil {
 			return err
 		}
 		first := db.position().successor()
@@ -58,6 +68,37 @@ func (db *DB) MoveToDatabase(ctx context.Context, d Database) error {
 		}
 		return errors.Join(err, db.finishMove(ctx, log))
 	})
+}
+
+// endOldLog keeps every file from going on with the database that a store is leaving, if that still answers. It fails if the log goes on from this file.
+func (db *DB) endOldLog(ctx context.Context) error {
+	if !db.HasDatabase() {
+		return nil
+	}
+	log, err := db.openLog(Database{Address: db.state.Database.Address, OneServer: true})
+	if err != nil {
+		return nil
+	}
+	defer log.Close()
+	asking, cancel := context.WithTimeout(ctx, oldLogPatience)
+	defer cancel()
+	head, err := log.Head(asking)
+	if err != nil {
+		return ctx.Err()
+	}
+	at := db.state.Position
+	if m, err := db.openManifest(head.Manifest); err == nil && !at.Lineage.includes(m.At.Lineage) {
+		return errRefilled
+	}
+	if head.Last.Number > at.Number {
+		if isBehind, err := log.Has(ctx, at.inLog()); err != nil || isBehind {
+			return cmp.Or(err, errFileIsBehind)
+		}
+	}
+	if ended, err := log.EndIfBefore(ctx, head.Last.Number+1); !ended {
+		return cmp.Or(err, errFileIsBehind)
+	}
+	return nil
 }
 
 func (db *DB) finishMove(ctx context.Context, log *pglog.Log) error {

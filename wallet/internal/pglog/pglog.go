@@ -4,6 +4,7 @@
 //   - A write counts only once its own commit has been reported as safe on a second server. To read a write back shows nothing, since a server
 //     shows a commit that it has not replicated. So a write whose answer is lost is made again, and each is written so that a repeat is harmless.
 //   - For the same reason a follower reads only the records that a writer has since confirmed.
+//   - Whoever has a confirmed record beyond the log's end has found that the database went back, and ends the log, so that it never has a writer again.
 //   - A writer has a lease, which ends before another can claim the log. Only its reads of its own copy depend on that, and so on clocks.
 //
 // See journal/log-in-postgresql.md.
@@ -31,6 +32,8 @@ var (
 const tables = `
 CREATE TABLE IF NOT EXISTS kestrel_logs (
 	name           text PRIMARY KEY,
+	first_id       bytea NOT NULL,
+	is_ended       boolean NOT NULL DEFAULT false,          -- it lacks confirmed records, or has been replaced
 	writer         text,
 	beat           uuid NOT NULL DEFAULT gen_random_uuid(), -- new at each of the writer's writes
 	last_number    bigint NOT NULL,
@@ -58,7 +61,10 @@ type Log struct {
 	name string
 	*session
 
-	beat      string // the last that it has read
+	// These are from the last [Log.Head].
+	firstID   []byte
+	beat      string
+	beatConn  *pgx.Conn
 	beatSince time.Time
 }
 
@@ -74,7 +80,7 @@ func Open(address string, oneServer bool, name string) (*Log, error) {
 
 // Another returns a second connection to the log.
 func (l *Log) Another() *Log {
-	return &Log{name: l.name, session: &session{servers: l.servers, oneServer: l.oneServer}}
+	return &Log{name: l.name, firstID: l.firstID, session: &session{servers: l.servers, oneServer: l.oneServer}}
 }
 
 // Prepare makes the tables if need be. It fails with [ErrExists] if there is a log.
@@ -95,7 +101,7 @@ func (l *Log) Create(ctx context.Context, first Position, s Snapshot) error {
 	var exists bool
 	_, err := l.write(ctx, 0, `
 		WITH log AS (
-			INSERT INTO kestrel_logs (name, last_number, last_id, confirmed, snapshot) SELECT $1, $2, $3, $2, $4
+			INSERT INTO kestrel_logs (name, first_id, last_number, last_id, confirmed, snapshot) SELECT $1, $3, $2, $3, $2, $4
 			WHERE $6 = (SELECT count(*) FROM kestrel_snapshot_pieces WHERE log = $1 AND snapshot = $5)
 			ON CONFLICT (name) DO NOTHING RETURNING name),
 		first AS (INSERT INTO kestrel_records SELECT name, $2, $3, '' FROM log)
@@ -123,6 +129,8 @@ type Head struct {
 	TailBytes int64
 	// IsFree says that the log has no writer, or one that has been silent for longer than its lease.
 	IsFree bool
+	// IsEnded says that it can be read, but never claimed: see [Log.EndIfBefore].
+	IsEnded bool
 	// WriterLives says that a writer has written since the last call.
 	WriterLives bool
 }
@@ -138,8 +146,8 @@ func (l *Log) Head(ctx context.Context) (h Head, _ error) {
 		} else if !isSafe {
 			return ErrOneServer
 		}
-		return c.QueryRow(ctx, `SELECT last_number, last_id, confirmed, snapshot, tail_bytes, beat::text, writer IS NOT NULL FROM kestrel_logs WHERE name = $1`, l.name).
-			Scan(&h.Last.Number, &h.Last.ID, &h.Confirmed, &h.Manifest, &h.TailBytes, &beat, &hasWriter)
+		return c.QueryRow(ctx, `SELECT last_number, last_id, confirmed, snapshot, tail_bytes, is_ended, first_id, beat::text, writer IS NOT NULL FROM kestrel_logs WHERE name = $1`, l.name).
+			Scan(&h.Last.Number, &h.Last.ID, &h.Confirmed, &h.Manifest, &h.TailBytes, &h.IsEnded, &l.firstID, &beat, &hasWriter)
 	})
 	const undefinedTable = "42P01"
 	if refusal, _ := errors.AsType[*pgconn.PgError](err); errors.Is(err, pgx.ErrNoRows) || refusal != nil && refusal.Code == undefinedTable {
@@ -150,8 +158,16 @@ func (l *Log) Head(ctx context.Context) (h Head, _ error) {
 	if beat != l.beat {
 		h.WriterLives, l.beat, l.beatSince = hasWriter && l.beat != "", beat, time.Now()
 	}
+	if l.conn != l.beatConn { // the database may have been away, and the writer knows best whether it has come back whole
+		l.beatConn, l.beatSince = l.conn, time.Now()
+	}
 	h.IsFree = !hasWriter || asked.Sub(l.beatSince) >= silenceBeforeClaim
 	return h, nil
+}
+
+// EndIfBefore ends the log that the last [Log.Head] found, and its writer, if its last record comes before some number.
+func (l *Log) EndIfBefore(ctx context.Context, number uint64) (ended bool, _ error) {
+	return l.write(ctx, 0, `UPDATE kestrel_logs SET is_ended = true, writer = NULL WHERE name = $1 AND first_id = $2 AND last_number < $3`, []any{l.name, l.firstID, number})
 }
 
 const hasQuery = `EXISTS (SELECT FROM kestrel_records WHERE log = $1 AND number = $2 AND id = $3)`

@@ -28,7 +28,7 @@ const (
 
 var (
 	// ErrOneServer means that the database would report a commit that no second server has.
-	ErrOneServer = errors.New("the database does not wait for a second server, so losing one machine could lose money: set synchronous_standby_names, and leave fsync on")
+	ErrOneServer = errors.New("the database does not wait for a second server, so losing one machine could lose money: set synchronous_standby_names, with max_wal_senders above 0 and fsync on")
 	// ErrAway means that no server has answered for some time.
 	ErrAway = errors.New("the database does not answer, or cannot commit for want of a synchronous standby")
 )
@@ -184,7 +184,8 @@ func (s *session) safetyQuery() string {
 	if s.oneServer {
 		return `SELECT true`
 	}
-	return `SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') = 'on' AND current_setting('fsync') = 'on'`
+	return `SELECT current_setting('synchronous_standby_names') <> '' AND current_setting('max_wal_senders') <> '0'
+		AND current_setting('synchronous_commit') = 'on' AND current_setting('fsync') = 'on'`
 }
 
 // write commits a statement, which must be harmless to repeat, and scans its row if it gives one. It reports whether the statement met any row.

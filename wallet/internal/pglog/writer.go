@@ -42,7 +42,7 @@ func (l *Log) Claim(ctx context.Context) (*Writer, error) {
 	w := &Writer{token: rand.Text(), appends: l.Another(), renewed: make(chan struct{})}
 	claimed, err := l.write(ctx, 0, `
 		UPDATE kestrel_logs SET writer = $2, beat = gen_random_uuid()
-		WHERE name = $1 AND (writer = $2 OR beat = $3::text::uuid AND (writer IS NULL OR $4)) RETURNING last_number, last_id`,
+		WHERE name = $1 AND NOT is_ended AND (writer = $2 OR beat = $3::text::uuid AND (writer IS NULL OR $4)) RETURNING last_number, last_id`,
 		[]any{l.name, w.token, l.beat, time.Since(l.beatSince) >= silenceBeforeClaim}, &w.last.Number, &w.last.ID)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (w *Writer) Append(id, sealed []byte) error {
 	last := w.Last()
 	err := w.write(w.appends, len(sealed), `
 		WITH log AS (
-			UPDATE kestrel_logs SET beat = gen_random_uuid(), confirmed = $3::bigint, last_number = $3 + 1, last_id = $5,
+			UPDATE kestrel_logs SET beat = gen_random_uuid(), confirmed = greatest(confirmed, $3::bigint), last_number = $3 + 1, last_id = $5,
 				tail_bytes = tail_bytes + CASE WHEN last_id = $5 THEN 0 ELSE octet_length($6::bytea) END
 			WHERE name = $1 AND writer = $2 AND last_id IN ($4, $5) RETURNING name),
 		record AS (INSERT INTO kestrel_records SELECT name, $3 + 1, $5, $6 FROM log
@@ -103,9 +103,10 @@ func (w *Writer) renew(l *Log) error {
 func (w *Writer) write(l *Log, bytes int, statement string, args ...any) error {
 	done, err := l.write(w.life, bytes, statement, append([]any{l.name, w.token}, args...))
 	if err == nil && !done {
-		err = errRefused
-	}
-	if err != nil {
+		w.Resign(errRefused)
+		l.EndIfBefore(context.Background(), w.Last().Number) // at once, before a standby can claim; if this fails, the file does it when it is next opened
+		return w.Err()
+	} else if err != nil {
 		w.Resign(err)
 		return w.Err()
 	}
