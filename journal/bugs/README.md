@@ -606,3 +606,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
 | [3501](3501-a-plan-has-one-coin-too-many.md) | A restore's plan has one coin more than the cluster had | not a bug |
 | [3600](3600-dead-bank-stops-receipts.md) | One dead bank stops the receipts for all others | mended |
+| [3850](3850-refill-overwrites-a-file.md) | A refill overwrites the only file that has some commits | mended |
+| [3851](3851-standby-takes-a-database-that-is-behind.md) | A standby takes over a database that the writer has found to be behind | mended |
+| [3852](3852-server-that-can-have-no-standby.md) | A server that can have no standby passes for synchronous | mended |
