@@ -92,3 +92,7 @@ Every node keeps a histogram for each of its stages, and reports it with the wai
 ## The second question for separate machines
 
 The prototype of the control passed in the simulator and collapsed on machines. Do credit and the new rules for leaders hold there, through the same four troubles?
+
+## The third question for separate machines
+
+7cbeaa50 still fell behind with two sites lost, on machines that were mostly idle. Is that the windows, which still shrink when a quorum is slow? Runs with and without a least window of 0.4 s of the rating, in turn on the same machines, would show it.
