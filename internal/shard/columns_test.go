@@ -2,41 +2,105 @@ package shard
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// oneByOne votes on a batch as [Shard.voteOn] must: on each share by itself, in order.
-func (s *Shard) oneByOne(m protocol.Prepare) {
-	b := &batch{Prepare: m, votes: make([]protocol.Vote, len(m.Shares)), number: s.number}
-	for i := range b.Shares {
-		if b.votes[i] = s.vote(&b.Shares[i], b.Rank(i), i < len(b.Ranks)); b.NeedsResolve(i, b.votes[i]) {
-			b.holding++
-		} else {
-			b.Shares[i] = protocol.Share{}
-		}
-	}
-	b.sum = b.freshSum()
-	s.groups[0].batches = append(s.groups[0].batches, b)
+// A plainShard votes as a shard must: on each share by itself, in order. It has only Go's maps.
+type plainShard struct {
+	coins, held map[protocol.Hash]bool
+	reserved    reservations
+	open        func(*protocol.Hash) bool
+	batches     map[protocol.BatchID]*plainBatch
+	number      uint64
+	view        map[protocol.Hash]int // how often it adds each hash to the set
 }
 
-// resolveOneByOne likewise frees each share by itself.
-func (s *Shard) resolveOneByOne(m protocol.Resolve) {
-	at, _ := s.groups[0].find(m.Batch)
-	b := s.groups[0].batches[at]
-	for _, r := range m.Resolutions {
-		if share := b.heldShare(r.Share); share != nil && r.Keep && b.votes[r.Share] == protocol.Yes {
-			s.held.free(share)
-			s.confirm(b, share, r.Number)
-		} else if share != nil {
-			s.abandon(b, int(r.Share))
+type plainBatch struct {
+	protocol.Prepare // a share is emptied once it needs no Resolve
+	votes            []protocol.Vote
+	number           uint64
+}
+
+func (p *plainShard) prepare(m protocol.Prepare) []protocol.Vote {
+	b := &plainBatch{Prepare: m, number: p.number}
+	b.Shares, p.batches[m.Batch] = slices.Clone(m.Shares), b
+	for i, share := range b.Shares {
+		vote, barred := p.vote(share, b.rank(i))
+		if b.votes = append(b.votes, vote); vote == protocol.Yes {
+			p.swap(share.Inputs, share.Outputs, true)
+			p.leaveOut(share.Inputs, share.Outputs)
+		} else if !b.NeedsResolve(i, vote) {
+			b.Shares[i] = protocol.Share{}
+		} else if !barred {
+			p.reserved.add(share, b.rank(i))
 		}
+	}
+	return b.votes
+}
+
+func (b *plainBatch) rank(i int) protocol.Rank { return (&protocol.Columns{Ranks: b.Ranks}).Rank(i) }
+
+func (p *plainShard) vote(share protocol.Share, rank protocol.Rank) (vote protocol.Vote, barred bool) {
+	barred = p.reserved.bar(share, rank)
+	absent, busy, seen := false, barred, map[protocol.Hash]bool{}
+	for i, h := range slices.Concat(share.Inputs, share.Outputs) {
+		if !p.open(&h) {
+			return protocol.Moved, false
+		}
+		busy, absent, seen[h] = busy || p.held[h], absent || !p.held[h] && p.coins[h] != (i < len(share.Inputs)), true
+	}
+	switch {
+	case busy && !absent:
+		return protocol.Busy, barred
+	case absent || len(seen) < share.Len():
+		return protocol.Absent, barred
+	}
+	return protocol.Yes, false
+}
+
+func (p *plainShard) swap(old, fresh []protocol.Hash, held bool) {
+	for i, h := range slices.Concat(old, fresh) {
+		p.coins[h], p.held[h] = i >= len(old), held
+	}
+}
+
+func (p *plainShard) leaveOut(removed, added []protocol.Hash) {
+	for i, h := range slices.Concat(removed, added) {
+		if p.view != nil {
+			p.view[h] += map[bool]int{true: 1, false: -1}[i < len(removed)]
+		}
+	}
+}
+
+func (p *plainShard) resolve(m protocol.Resolve) {
+	b := p.batches[m.Batch]
+	for _, r := range m.Resolutions {
+		if int(r.Share) >= len(b.Shares) || b.Shares[r.Share].Len() == 0 {
+			continue
+		}
+		switch share := b.Shares[r.Share]; {
+		case b.votes[r.Share] != protocol.Yes:
+			p.reserved.cancel(share, b.rank(int(r.Share)))
+		case !r.Keep:
+			if p.swap(share.Outputs, share.Inputs, false); b.number >= p.number {
+				p.leaveOut(share.Outputs, share.Inputs)
+			}
+		default:
+			if p.swap(share.Inputs, share.Outputs, false); r.Number > p.number {
+				p.number, p.view = r.Number, map[protocol.Hash]int{}
+			}
+			if b.number < p.number && r.Number >= p.number {
+				p.leaveOut(share.Inputs, share.Outputs)
+			}
+		}
+		b.Shares[r.Share] = protocol.Share{}
 	}
 }
 
@@ -53,13 +117,30 @@ func viewOf(s *Shard) map[protocol.Hash]int {
 	return counts
 }
 
-// The batches are full of rivals, repeated hashes, chains, absent inputs, retries and ranges of another shard.
+// reopened saves a shard and opens what it saved, which keeps its hashes in other slots. The view is passed on.
+func reopened(t *testing.T, s *Shard, dir storage.FS) *Shard {
+	cp, err := s.Save().Write(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Open(dir, cp, s.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded.view, loaded.ranges.open = s.view, s.ranges.open
+	s.Close()
+	return loaded
+}
+
+// The batches are full of rivals, repeated hashes, chains, absent inputs, retries and ranges of another shard. One replica often restarts, and one never does.
 func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 	votes := map[protocol.Vote]int{}
 	for seed := range uint64(60) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		cfg := Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 5}, Log: slog.New(slog.DiscardHandler)}
+		r, dir := rand.New(rand.NewPCG(seed, 0)), world.NewDisk(1).FS()
+		cfg := Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 1 + r.IntN(5)}, Log: slog.New(slog.DiscardHandler)}
 		coins := uint64(8 << r.IntN(11)) // the fewer, the more often they meet
+		want := &plainShard{coins: map[protocol.Hash]bool{}, held: map[protocol.Hash]bool{}, reserved: reservations{}, batches: map[protocol.BatchID]*plainBatch{}}
+		want.open = func(h *protocol.Hash) bool { return seed%2 == 0 || h.Part(cfg.Layout.PartBits) != 0 }
 		var both [2]*Shard
 		for i := range both {
 			s, err := Open(nil, storage.Checkpoint{}, cfg)
@@ -67,7 +148,7 @@ func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 				t.Fatal(err)
 			}
 			for n := range coins {
-				s.set.Add(new(nthCoin(2 * n)))
+				want.coins[nthCoin(2*n)] = s.set.Add(new(nthCoin(2 * n)))
 			}
 			s.ranges.open[0], both[i] = seed%2 == 0, s
 		}
@@ -77,7 +158,6 @@ func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 			}
 			return hashes
 		}
-		got, want := both[0], both[1]
 		for n := uint64(1); n <= 12; n++ {
 			prepare := protocol.Prepare{Batch: protocol.BatchID{Term: 1, Sequence: n}}
 			for range 1 + r.IntN(300) {
@@ -88,37 +168,41 @@ func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 			for range r.IntN(2) * r.IntN(len(prepare.Shares)+1) {
 				prepare.Ranks = append(prepare.Ranks, protocol.Rank{Tiebreak: r.Uint64N(8)})
 			}
-			want.oneByOne(protocol.Prepare{Batch: prepare.Batch, Shares: slices.Clone(prepare.Shares), Ranks: prepare.Ranks})
-			for _, vote := range got.prepare(got.group(0), &prepare).Votes {
-				votes[vote]++
-			}
-
 			resolve := protocol.Resolve{Batch: protocol.BatchID{Term: 1, Sequence: n - r.Uint64N(min(n, 3))}}
 			for i := range uint32(310) {
 				if r.IntN(8) > 0 {
 					resolve.Resolutions = append(resolve.Resolutions, protocol.Resolution{Share: i + r.Uint32N(20)/19*r.Uint32N(9), Keep: r.IntN(4) > 0, Number: n / 4})
 				}
 			}
-			if r.IntN(4) == 0 { // the locks of a checkpoint
-				loaded := empty(cfg)
-				if err := wire.Unmarshal(wire.Marshal(nil, got.code), loaded.code); err != nil {
-					t.Fatal(err)
+			wantVotes := want.prepare(prepare)
+			want.resolve(resolve)
+			for _, vote := range wantVotes {
+				votes[vote]++
+			}
+			for i, s := range both {
+				if got := s.carryOut(s.group(0), workOf(&protocol.Orders{Prepares: []protocol.Prepare{prepare}}))[0].Votes; !slices.Equal(got, wantVotes) {
+					t.Fatalf("seed %d: batch %d got the votes %v, want %v", seed, n, got, wantVotes)
 				}
-				loaded.set, loaded.view, loaded.ranges.open, got = got.set, got.view, got.ranges.open, loaded
+				if i == 1 && r.IntN(3) == 0 {
+					s = reopened(t, s, dir)
+				}
+				s.carryOut(s.group(0), workOf(&protocol.Orders{Resolves: []protocol.Resolve{resolve}}))
+				if both[i] = s; s.out.Wrong != nil || s.set.Damaged() || !maps.Equal(viewOf(s), want.view) || !maps.Equal(s.reserved, want.reserved) {
+					t.Fatalf("seed %d: the view or the reservations are wrong after batch %d (%v)", seed, n, s.out.Wrong)
+				}
 			}
-			got.resolve(got.group(0), &resolve)
-			want.resolveOneByOne(resolve)
-			if got.Digest() != want.Digest() || got.out.Wrong != nil || !reflect.DeepEqual(viewOf(got), viewOf(want)) {
-				t.Fatalf("seed %d: the shards differ after batch %d (%v)", seed, n, got.out.Wrong)
+			if both[0].Digest() != both[1].Digest() {
+				t.Fatalf("seed %d: the replicas differ after batch %d", seed, n)
 			}
 		}
-		for i := range 2 * coins {
-			if h := nthCoin(i); got.held.has(&h) != want.held.has(&h) {
-				t.Fatalf("seed %d: the shards differ on whether coin %d is held", seed, i)
+		for _, s := range both {
+			for i := range 2 * coins {
+				if h := nthCoin(i); s.set.Held(&h) != want.held[h] || s.set.Has(&h) != want.coins[h] {
+					t.Fatalf("seed %d: coin %d is wrongly held or present, or wrongly not", seed, i)
+				}
 			}
+			s.Close()
 		}
-		got.Close()
-		want.Close()
 	}
 	for vote := protocol.Yes; vote <= protocol.Moved; vote++ {
 		if votes[vote] < 1000 {

@@ -25,15 +25,15 @@ func TestASwapThatCannotBeUndoneReportsDamage(t *testing.T) {
 		s.set.Add(&input)
 		g, id := s.group(0), protocol.BatchID{Term: 1, Sequence: 1}
 		share := protocol.Share{Inputs: []protocol.Hash{input}, Outputs: []protocol.Hash{output}}
-		if receipt := s.prepare(g, &protocol.Prepare{Batch: id, Shares: []protocol.Share{share}}); receipt.Votes[0] != protocol.Yes {
+		if receipt := s.carryOut(g, workOf(&protocol.Orders{Prepares: []protocol.Prepare{{Batch: id, Shares: []protocol.Share{share}}}}))[0]; receipt.Votes[0] != protocol.Yes {
 			t.Fatalf("%s: the vote was %v", name, receipt.Votes[0])
 		}
 		if damage != nil {
 			damage(s)
 		}
-		s.resolve(g, &protocol.Resolve{Batch: id, Resolutions: []protocol.Resolution{{Share: 0}}})
-		if wrong := s.out.Take(0).Wrong; (wrong != nil) != (damage != nil) || s.held.Len() != 0 {
-			t.Errorf("%s: reported %v, with %d hashes held", name, wrong, s.held.Len())
+		s.resolve(g, &protocol.Runs{Batch: id, Runs: []protocol.Run{{To: 1}}})
+		if wrong := s.out.Take(0).Wrong; (wrong != nil) != (damage != nil) || s.held.hashes != 0 {
+			t.Errorf("%s: reported %v, with %d hashes held", name, wrong, s.held.hashes)
 		}
 		s.Close()
 	}

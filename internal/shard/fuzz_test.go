@@ -39,18 +39,27 @@ func FuzzOrders(f *testing.F) {
 				s.Apply(entry)
 			}
 		}
-		restored := empty(fuzzConfig)
-		if err := wire.Unmarshal(wire.Marshal(nil, s.code), restored.code); err != nil || restored.held.Len() != s.held.Len() {
-			t.Fatalf("%d held hashes came back as %d: %v", s.held.Len(), restored.held.Len(), err)
+		held, digest := s.held.hashes, s.Digest()
+		if restored := restarted(s); restored.held.hashes != held || restored.Digest() != digest {
+			t.Fatalf("%d held hashes came back as %d, or with another digest", held, restored.held.hashes)
 		}
 	})
 }
 
 func FuzzCheckpoint(f *testing.F) {
 	s := empty(fuzzConfig)
-	s.groups[0].batches = []*batch{{Prepare: sampleOrders.Prepares[0], votes: []protocol.Vote{protocol.Yes}}}
+	s.groups[0].batches = []*batch{{Columns: workOf(sampleOrders).Prepares[0], votes: []protocol.Vote{protocol.Yes}, unresolved: []bool{true}}}
 	f.Add(wire.Marshal(nil, s.code))
-	f.Fuzz(func(t *testing.T, b []byte) { _ = wire.Unmarshal(b, empty(fuzzConfig).code) })
+	f.Fuzz(func(t *testing.T, b []byte) {
+		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		if wire.Unmarshal(b, s.code) == nil {
+			s.resume()
+		}
+	})
 }
 
 func TestEntryOfAnotherVersionStopsTheShard(t *testing.T) {

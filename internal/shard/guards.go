@@ -43,9 +43,9 @@ func (g *group) sumHorizon() guard.Sum {
 	return guard.Shallow(&g.horizon.Last).And(guard.Items(g.horizon.Open))
 }
 
-// freshSum covers all of a batch but its shares, which are emptied one by one. Damage to those only loses coins.
+// freshSum covers what a batch keeps until it is closed. The set checks the hashes that it holds.
 func (b *batch) freshSum() guard.Sum {
-	return guard.Shallow(&b.Batch).And(guard.Items(b.votes)).And(guard.Sum(b.number))
+	return guard.Shallow(&b.Batch).And(guard.Items(b.votes)).And(guard.Items(b.Ends)).And(guard.Sum(b.number))
 }
 
 func (b *batch) intact() bool { return b.sum == b.freshSum() }

@@ -108,13 +108,15 @@ func (o *ownership) expects(r uint16) bool {
 }
 
 // admits reports whether every hash of a share is in an open range.
-func (o *ownership) admits(share *protocol.Share) bool {
+func (o *ownership) admits(share protocol.Share) bool {
 	return o.allOpen(share.Inputs) && o.allOpen(share.Outputs)
 }
 
+func (o *ownership) isOpen(h *protocol.Hash) bool { return o.open[o.rangeOf(h)] }
+
 func (o *ownership) allOpen(hashes []protocol.Hash) bool {
 	for i := range hashes {
-		if !o.open[o.rangeOf(&hashes[i])] {
+		if !o.isOpen(&hashes[i]) {
 			return false
 		}
 	}
@@ -222,8 +224,8 @@ func (o *ownership) frozen() bool {
 	}
 	for _, g := range *o.groups {
 		for _, b := range g.batches {
-			for i := 0; i < len(b.Shares) && b.holding > 0; i++ {
-				if b.votes[i] == protocol.Yes && !o.admits(&b.Shares[i]) {
+			for i := 0; i < len(b.votes) && b.holding > 0; i++ {
+				if b.holds(i) && !o.admits(b.Share(i)) {
 					o.Log.Debug("a paused range waits for a held hash")
 					return false
 				}

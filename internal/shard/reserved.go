@@ -19,7 +19,7 @@ type reservations map[protocol.Hash]protocol.Rank
 //
 // That includes its outputs. Otherwise a payment that spends such an output would
 // wait for the one that makes it, which might wait for another, and so on.
-func (r reservations) bar(share *protocol.Share, rank protocol.Rank) bool {
+func (r reservations) bar(share protocol.Share, rank protocol.Rank) bool {
 	if len(r) == 0 {
 		return false
 	}
@@ -31,14 +31,14 @@ func (r reservations) bar(share *protocol.Share, rank protocol.Rank) bool {
 }
 
 // add reserves the inputs of a share that is not barred.
-func (r reservations) add(share *protocol.Share, rank protocol.Rank) {
+func (r reservations) add(share protocol.Share, rank protocol.Rank) {
 	for _, h := range share.Inputs {
 		r[h] = rank
 	}
 }
 
 // cancel gives up those of a share's inputs that are still reserved for its rank.
-func (r reservations) cancel(share *protocol.Share, rank protocol.Rank) {
+func (r reservations) cancel(share protocol.Share, rank protocol.Rank) {
 	for _, h := range share.Inputs {
 		if first, found := r[h]; found && first == rank {
 			delete(r, h)

@@ -49,10 +49,29 @@ func (r Replay) Follow(audit uint64) *Follower {
 	f := &Follower{Replay: r, audit: audit, byBatch: map[batchName]*Part{}, placesBefore: slices.Clone(r.ranges.places)}
 	for coordinator, g := range r.groups {
 		for _, b := range g.batches {
-			f.add(uint16(coordinator), b, slices.Clone(b.Shares))
+			f.add(uint16(coordinator), b, b.unresolvedShares())
 		}
 	}
 	return f
+}
+
+// unresolvedShares returns a batch's shares, of which those that need no Resolve are empty.
+func (b *batch) unresolvedShares() []protocol.Share {
+	shares := slices.Grow([]protocol.Share(nil), len(b.Ends))[:len(b.Ends)]
+	for i := range shares {
+		if b.unresolved[i] {
+			shares[i] = b.Share(i)
+		}
+	}
+	return shares
+}
+
+func sharesOf(p *protocol.Columns) (shares []protocol.Share) {
+	shares = slices.Grow(shares, len(p.Ends))
+	for i := range p.Ends {
+		shares = append(shares, p.Share(i))
+	}
+	return shares
 }
 
 func (f *Follower) add(coordinator uint16, b *batch, shares []protocol.Share) {
@@ -65,21 +84,21 @@ func (f *Follower) add(coordinator uint16, b *batch, shares []protocol.Share) {
 
 // Apply takes the next entry.
 func (f *Follower) Apply(encoded []byte) {
-	var e entry // a copy, since the shard empties the shares of its own
-	if witness.Decode(encoded, e.code) != nil || e.request.Level < f.record.Level() || e.check(&f.ranges) != nil {
-		e = entry{} // as the shard will refuse it
+	var e committed
+	if witness.Decode(encoded, e.read) != nil || e.request.Level < f.record.Level() || e.check(&f.ranges) != nil {
+		e = committed{} // as the shard will refuse it
 	}
 	f.Replay.Apply(encoded)
 	for _, l := range e.orders {
-		for _, resolve := range l.orders.Resolves {
+		for _, resolve := range l.Resolves {
 			if p := f.byBatch[batchName{l.from.Group, resolve.Batch}]; p != nil {
-				p.resolve(resolve.Resolutions, f.audit)
+				p.resolve(resolve.Runs, f.audit)
 			}
 		}
 		g := f.group(l.from.Group)
-		for _, prepare := range l.orders.Prepares {
+		for _, prepare := range l.Prepares {
 			if at, voted := g.find(prepare.Batch); voted && f.byBatch[batchName{l.from.Group, prepare.Batch}] == nil {
-				f.add(l.from.Group, g.batches[at], prepare.Shares)
+				f.add(l.from.Group, g.batches[at], sharesOf(&prepare))
 			}
 		}
 	}
@@ -94,11 +113,12 @@ func (f *Follower) Apply(encoded []byte) {
 	})
 }
 
-func (p *Part) resolve(resolutions []protocol.Resolution, audit uint64) {
-	for _, r := range resolutions {
-		if int(r.Share) < len(p.Fates) && !p.Fates[r.Share].resolved {
-			fate := &p.Fates[r.Share]
-			*fate = Fate{Stands: r.Keep, Kept: r.Keep, Outside: fate.Outside || r.Keep && r.Number >= audit, resolved: true}
+func (p *Part) resolve(runs []protocol.Run, audit uint64) {
+	for _, r := range runs {
+		for i := int(r.From); i < min(int(r.To), len(p.Fates)); i++ {
+			if fate := &p.Fates[i]; !fate.resolved {
+				*fate = Fate{Stands: r.Keep, Kept: r.Keep, Outside: fate.Outside || r.Keep && r.Number >= audit, resolved: true}
+			}
 		}
 	}
 }

@@ -6,21 +6,14 @@ import (
 	"kestrel.example/kestrel/internal/base/hot"
 )
 
-// This file finds, adds or removes a whole column of records, with the results of doing so one by one.
+// This file finds, adds, locks or stages a whole column of records, with the results of doing so one by one.
 //
-// A search is a chain of cache misses: the part, its list of index pages, the buckets, its list of record pages, and the
-// record. Here each link is taken for a stride of records at once, so that the misses overlap, and nothing is worked out twice.
+// A search is a chain of cache misses: the part, its list of index pages, the bucket, its list of record pages, and the
+// record. Here each link is taken for a stride of records at once, in a loop so short that the misses overlap.
+// The last loop deals with each record in turn. If that is not as the stride expects, it is searched for afresh.
 
 // Absent stands for the position of a record that is not there.
 const Absent = ^uint32(0)
-
-// A search is the way to one record. Its buckets are nil if the part has no index. They hold until [Table.moves] changes.
-type search struct {
-	probe
-	part     *part
-	key      uint64
-	position uint32 // that is likely to be read or written
-}
 
 // A stride is the searches that wait for memory together.
 type stride struct {
@@ -33,39 +26,12 @@ func (t *Table[R]) FindAll(records []R, positions []uint32) {
 	var next stride
 	for done := 0; done < len(records); {
 		searches := t.aimAll(&next, records[done:])
-		t.compareAll(&next.burst, searches)
+		t.fetchTagged(&next.burst, searches)
 		for i := range searches {
-			_, _, positions[done] = t.confirm(&searches[i].probe, searches[i].part, &records[done])
-			done++
-		}
-	}
-}
-
-// RemoveAll removes the records that are there, and sets the position that each had.
-func (t *Table[R]) RemoveAll(records []R, positions []uint32) {
-	var next stride
-	for done := 0; done < len(records); {
-		searches := t.aimAll(&next, records[done:])
-		t.compareAll(&next.burst, searches) // which stays true enough, since a removal puts no tag anywhere
-		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
-			positions[done] = t.remove(&searches[i], &records[done])
-			done++
-		}
-	}
-}
-
-// AddAll adds the records that are not there, and sets which those were.
-func (t *Table[R]) AddAll(records []R, added []bool) {
-	var next stride
-	for done := 0; done < len(records); {
-		searches := t.aimAll(&next, records[done:])
-		for i := range searches {
-			searches[i].position = searches[i].part.nextPosition()
-		}
-		t.fetchRecords(&next.burst, searches)
-		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
-			searches[i].compare()
-			_, added[done] = t.add(&searches[i], &records[done])
+			s := &searches[i]
+			if positions[done] = Absent; s.tagged != 0 || s.passed != 0 {
+				positions[done], _ = t.Find(&records[done])
+			}
 			done++
 		}
 	}
@@ -78,15 +44,76 @@ func (t *Table[R]) Prefetch(records []R) {
 	}
 	for next := new(stride); len(records) > 0; {
 		searches := t.aimAll(next, records)
-		t.compareAll(&next.burst, searches)
+		t.fetchTagged(&next.burst, searches)
 		records = records[len(searches):]
 	}
 }
 
-// listsAreCached reports whether the parts and their lists of pages are so few that fetching them would only cost time.
-func (t *Table[R]) listsAreCached() bool { return len(t.parts) <= 256 && len(t.pool.regions) <= 8 }
+// AddAll adds the records that are not there, and sets which those were.
+func (t *Table[R]) AddAll(records []R, added []bool) {
+	for done := 0; done < len(records); {
+		searches := t.aimAll(t.scratch(), records[done:])
+		t.fetchRoom(&t.stride.burst, searches)
+		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
+			s, r := &searches[i], &records[done]
+			if slot := s.free.first(); s.hasRoomAt(slot) {
+				s.bucket[slot], added[done] = newEntry(s.tag, s.part.nextPosition(), plain), true
+				t.store(s.part, r, s.key)
+			} else {
+				_, added[done] = t.Add(r)
+			}
+		}
+	}
+}
 
-// aimAll starts the searches for the first records, and the fetching of their buckets.
+// StageAll is [Table.Stage] for the records of a holding from one up to another.
+func (t *Table[R]) StageAll(h *Holding[R], from, to int) {
+	for from < to {
+		searches := t.aimAll(t.scratch(), h.records[from:to])
+		t.fetchRoom(&t.stride.burst, searches)
+		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, from = i+1, from+1 {
+			s, r := &searches[i], &h.records[from]
+			if slot := s.free.first(); s.hasRoomAt(slot) {
+				s.bucket[slot], h.places[from] = newEntry(s.tag, s.part.nextPosition(), staged), t.placeOf(s, r, slot)
+				t.store(s.part, r, s.key)
+			} else {
+				t.Stage(h, from)
+			}
+		}
+	}
+}
+
+// hasRoomAt reports whether the record is certainly absent, and may have the first slot that was free. While a stride
+// only adds, each entry takes the first free slot that it meets. So if the same record has come since, that slot is taken.
+func (s *search) hasRoomAt(slot uint32) bool {
+	return s.tagged|slots(s.bucket[slot]) == 0 && s.free != 0 && !s.bucket.wasPassed(s.key) && s.part.entries() < s.part.index.limit()
+}
+
+// LockAll is [Table.Lock] for as many records of a holding as there are positions, from one on.
+func (t *Table[R]) LockAll(h *Holding[R], from int, positions []uint32) {
+	for done := 0; done < len(positions); {
+		searches := t.aimAll(t.scratch(), h.records[from+done:from+len(positions)])
+		t.fetchTagged(&t.stride.burst, searches)
+		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
+			s := &searches[i]
+			if slot := s.tagged.first(); s.record != nil && s.bucket[slot] == s.entry && equal((*R)(s.record), &h.records[from+done]) {
+				positions[done] = t.lockAt(s, slot, h, from+done)
+			} else {
+				positions[done] = t.Lock(h, from+done)
+			}
+		}
+	}
+}
+
+// scratch returns the stride of the one goroutine that may change the table.
+func (t *Table[R]) scratch() *stride {
+	if t.stride == nil {
+		t.stride = new(stride)
+	}
+	return t.stride
+}
+
+// aimAll starts the searches for the first records, and compares their first buckets.
 func (t *Table[R]) aimAll(next *stride, records []R) []search {
 	searches, burst := next.all[:min(hot.Stride, len(records))], &next.burst
 	for i := range searches {
@@ -95,75 +122,75 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 	if !t.listsAreCached() {
 		for i := range searches {
 			burst.Add(unsafe.Pointer(searches[i].part))
+			burst.Add(searches[i].part.secondLine())
 		}
 		burst.Fetch()
 		for i := range searches {
 			if p := searches[i].part; len(p.index.pages) > 0 {
-				burst.Add(unsafe.Pointer(&p.index.pages[p.index.scale(uint32(searches[i].key>>32))/pageBuckets]))
-				burst.Add(unsafe.Pointer(&p.holes[(p.gaps-1)%maxHoles]))
+				burst.Add(unsafe.Pointer(&p.index.pages[p.index.home(searches[i].key)/pageBuckets]))
+				burst.Add(unsafe.Pointer(&p.holes[p.gaps%maxHoles]))
 			}
 		}
 		burst.Fetch()
 	}
 	for i := range searches {
-		if s := &searches[i]; s.aim(&t.pool) {
-			burst.Add(unsafe.Pointer(s.buckets[0]))
-			burst.Add(unsafe.Pointer(s.buckets[1]))
-		}
+		s := &searches[i]
+		s.aim(&t.pool)
+		s.bucket.fetch(burst)
 	}
 	burst.Fetch()
+	t.compare(searches)
 	return searches
 }
 
-// compareAll compares the searches' tags, and starts to fetch the records that they lead to.
-func (t *Table[R]) compareAll(burst *hot.Burst, searches []search) {
-	found := false
-	for i := range searches {
-		s := &searches[i]
-		if s.compare(); s.tagged == 0 {
-			s.position = Absent
-		} else {
-			b, slot := s.first(s.tagged)
-			s.position, found = b.get(slot)^s.tag, true
-		}
-	}
-	if found {
-		t.fetchRecords(burst, searches)
-	}
+// listsAreCached reports whether the parts and their lists of pages are so few that fetching them would only cost time.
+func (t *Table[R]) listsAreCached() bool { return len(t.parts) <= 256 && len(t.pool.regions) <= 8 }
+
+// fetch must not index the bucket, since the check for nil would read it and wait.
+func (b *bucket) fetch(burst *hot.Burst) {
+	burst.Add(unsafe.Pointer(b))
+	burst.Add(unsafe.Add(unsafe.Pointer(b), unsafe.Sizeof(*b)/2))
 }
 
-// fetchRecords takes the last two links, for the searches whose positions have a page.
-func (t *Table[R]) fetchRecords(burst *hot.Burst, searches []search) {
-	if !t.pool.onHeap() {
-		for i := range searches {
-			if s := &searches[i]; int(s.position/t.pageRecords()) < len(s.part.records) {
-				burst.Add(unsafe.Pointer(&s.part.records[s.position/t.pageRecords()]))
-			}
+// fetchTagged starts to fetch the record of each search's first entry with its tag, if that is plain. A search that has none goes on to its second bucket.
+func (t *Table[R]) fetchTagged(burst *hot.Burst, searches []search) {
+	var further [hot.Stride]*search
+	n := 0
+	for i := range searches {
+		if s := &searches[i]; s.tagged == 0 && s.bucket.wasPassed(s.key) && s.advance(&t.pool) {
+			s.bucket.fetch(burst)
+			further[n%hot.Stride], n = s, n+1
 		}
-		burst.Fetch()
+	}
+	burst.Fetch()
+	for _, s := range further[:n] {
+		t.compare(unsafe.Slice(s, 1))
 	}
 	for i := range searches {
-		if s := &searches[i]; int(s.position/t.pageRecords()) < len(s.part.records) {
-			burst.Add(unsafe.Pointer(t.record(s.part, s.position)))
+		s := &searches[i]
+		s.entry, s.record = s.bucket[s.tagged.first()], nil
+		if position := s.entry.number(s.tagMask); s.tagged != 0 && s.entry.state() == plain && position < s.part.end {
+			s.record = unsafe.Pointer(t.record(s.part, position))
+			burst.Add(s.record)
 		}
 	}
 	burst.Fetch()
 }
 
-// aim points a search at its key's buckets, and reports whether its part has any.
-func (s *search) aim(pool *pool) bool {
-	x := &s.part.index
-	if len(x.pages) == 0 {
-		s.probe = probe{}
-		return false
+// fetchRoom starts to fetch where the records will probably go, and the second buckets that will be needed.
+func (t *Table[R]) fetchRoom(burst *hot.Burst, searches []search) {
+	for i := range searches {
+		if s := &searches[i]; s.free == 0 || s.bucket.wasPassed(s.key) {
+			x := &s.part.index
+			x.bucket(&t.pool, x.after(s.number)).fetch(burst)
+		}
 	}
-	x.choose(&s.probe, s.key)
-	s.buckets[0], s.buckets[1] = x.bucket(pool, s.numbers[0]), x.bucket(pool, s.numbers[1])
-	return true
-}
-
-func (s *search) compare() {
-	if s.buckets[0] != nil {
-		compare(&s.probe)
+	burst.Fetch()
+	for i := range searches {
+		p := searches[i].part
+		if position := p.nextPosition(); int(position/t.pageRecords()) < len(p.records) {
+			burst.Add(unsafe.Pointer(t.record(p, position)))
+		}
 	}
+	burst.Fetch()
 }

@@ -25,7 +25,14 @@ func TestColumnsGiveTheResultsOfOneRecordAtATime(t *testing.T) {
 		case draw == 0:
 			got.FindAll(column, positions)
 		case draw == 1 == (round < 600):
-			got.RemoveAll(column, positions)
+			h := got.Locking(column)
+			got.LockAll(h, 0, positions)
+			for i := range column {
+				if h.Holds(i) {
+					got.KeepAll(h, i, i+1)
+				}
+			}
+			got.Release(h)
 			one = want.Remove
 		default:
 			got.AddAll(column, added)

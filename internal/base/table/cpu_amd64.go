@@ -1,7 +1,15 @@
 package table
 
-// compare is [comparePortably] in SSE2. It takes the whole probe, because Go
-// would copy two fields as one word, and so stall until both had been stored.
-//
+import "golang.org/x/sys/cpu"
+
+var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+
+func compare(searches []search) (even bool) {
+	if hasAVX2 {
+		return compareAVX2(searches)
+	}
+	return comparePortably(searches)
+}
+
 //go:noescape
-func compare(p *probe)
+func compareAVX2(searches []search) (even bool)

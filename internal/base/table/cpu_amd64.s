@@ -1,46 +1,69 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// SPREAD fills the eight lanes of X with the upper half of DX.
-#define SPREAD(X) \
-	MOVQ    DX, X;       \
-	PSHUFLW $0x55, X, X; \
-	PSHUFD  $0, X, X
+// EQUAL sets a bit of OUT for each of the 32 words in Y0 to Y3 that equals WANT. Y13 undoes the order in which they are packed.
+#define EQUAL(WANT, OUT) \
+	VPCMPEQD  Y0, WANT, Y4; \
+	VPCMPEQD  Y1, WANT, Y5; \
+	VPCMPEQD  Y2, WANT, Y6; \
+	VPCMPEQD  Y3, WANT, Y7; \
+	VPACKSSDW Y5, Y4, Y4;   \
+	VPACKSSDW Y7, Y6, Y6;   \
+	VPACKSSWB Y6, Y4, Y4;   \
+	VPERMD    Y4, Y13, Y4;  \
+	VPMOVMSKB Y4, OUT
 
-// COMPARE sets, for the bucket at B, a bit of TAGGED for each slot with the tag
-// in X0 under the mask in X1, and a bit of FREE for each slot with no tag; X2 is zero.
-#define COMPARE(B, TAGGED, FREE) \
-	MOVOU    (B), X3;    \
-	MOVOU    16(B), X4;  \
-	PAND     X1, X3;     \
-	PAND     X1, X4;     \
-	MOVO     X3, X5;     \
-	MOVO     X4, X6;     \
-	PCMPEQW  X0, X3;     \
-	PCMPEQW  X0, X4;     \
-	PACKSSWB X4, X3;     \
-	PMOVMSKB X3, TAGGED; \
-	PCMPEQW  X2, X5;     \
-	PCMPEQW  X2, X6;     \
-	PACKSSWB X6, X5;     \
-	PMOVMSKB X5, FREE
+// func compareAVX2(searches []search) (even bool)
+TEXT ·compareAVX2(SB), NOSPLIT, $0-25
+	MOVQ      searches_base+0(FP), DI
+	MOVQ      searches_len+8(FP), CX
+	MOVQ      $0x0703060205010400, AX
+	VMOVQ     AX, X13
+	VPMOVZXBD X13, Y13
+	VPXOR     Y12, Y12, Y12
+	XORL      R8, R8
+	TESTQ     CX, CX
+	JEQ       done
 
-// func compare(p *probe)
-TEXT ·compare(SB), NOSPLIT, $0-8
-	MOVQ p+0(FP), R8
-	MOVQ probe_buckets(R8), SI
-	MOVQ probe_buckets+8(R8), DI
-	MOVL probe_tag(R8), DX
-	SPREAD(X0)
-	MOVL probe_tagMask(R8), DX
-	SPREAD(X1)
-	PXOR X2, X2
-	COMPARE(SI, AX, BX)
-	COMPARE(DI, CX, DX)
-	SHLL $16, CX
-	SHLL $16, DX
-	ORL  CX, AX
-	ORL  DX, BX
-	MOVL AX, probe_tagged(R8)
-	MOVL BX, probe_free(R8)
+next:
+	MOVQ    search_bucket(DI), SI
+	VMOVDQU (SI), Y0
+	VMOVDQU 32(SI), Y1
+	VMOVDQU 64(SI), Y2
+	VMOVDQU 96(SI), Y3
+
+	// The lowest bit of R8 is set once a bucket is odd.
+	VPXOR        Y0, Y1, Y8
+	VPXOR        Y2, Y3, Y9
+	VPXOR        Y8, Y9, Y8
+	VEXTRACTI128 $1, Y8, X9
+	VPXOR        X8, X9, X8
+	VPSHUFD      $0xee, X8, X9
+	VPXOR        X8, X9, X8
+	VMOVQ        X8, DX
+	POPCNTQ      DX, DX
+	ORL          DX, R8
+
+	EQUAL(Y12, BX)
+	VPBROADCASTD search_tagMask(DI), Y10
+	VPBROADCASTD search_tag(DI), Y11
+	VPAND        Y10, Y0, Y0
+	VPAND        Y10, Y1, Y1
+	VPAND        Y10, Y2, Y2
+	VPAND        Y10, Y3, Y3
+	EQUAL(Y11, AX)
+	ORL          BX, AX
+	XORL         BX, AX
+	ANDL         $const_allSlots, AX
+	ANDL         $const_allSlots, BX
+	MOVL         AX, search_tagged(DI)
+	MOVL         BX, search_free(DI)
+	ADDQ         $search__size, DI
+	DECQ         CX
+	JNE          next
+
+done:
+	VZEROUPPER
+	TESTL $1, R8
+	SETEQ even+24(FP)
 	RET

@@ -2,6 +2,4 @@
 
 package table
 
-func compare(p *probe) {
-	p.tagged, p.free = comparePortably(p.buckets[0], p.buckets[1], p.tag, p.tagMask)
-}
+func compare(searches []search) (even bool) { return comparePortably(searches) }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"unsafe"
 )
@@ -47,7 +48,7 @@ func TestGrowsChurnsAndShrinksInLevelMemory(t *testing.T) {
 	checkSize := func(records int) {
 		t.Helper()
 		inUse := table.Bytes() - int64(len(table.pool.free))*pageBytes
-		if most := int64(records)*367/10 + 4*pageBytes; inUse > most || table.Len() != int64(records) || !table.Intact(0) {
+		if most := int64(records)*377/10 + 4*pageBytes; inUse > most || table.Len() != int64(records) || !table.Intact(0) {
 			t.Fatalf("%d records of %d take %d bytes of %d", table.Len(), records, inUse, most)
 		}
 	}
@@ -123,20 +124,21 @@ func TestBuilderRefusesImpossibleHistories(t *testing.T) {
 
 func TestCompareAgreesWithItsPortableForm(t *testing.T) {
 	choice := rand.New(rand.NewPCG(1, 2))
-	halves := []uint32{0, 1, 0x10, 0x11, 0x7ff0, 0x8000, 0xfff0, 0xffff} // few, so that they often match
-	half := func() uint32 { return halves[choice.IntN(len(halves))] << 16 }
+	halves := []entry{0, 1, 0x10, 0x11, 0x7ff0, 0x8000, 0xfff0, 0xffff} // few, so that they often match
+	half := func() entry { return halves[choice.IntN(len(halves))] << 16 }
 	for range 10_000 {
-		var pair [2]bucket
-		for slot := range 2 * bucketSlots {
-			pair[slot/bucketSlots].set(slot%bucketSlots, half()|half()>>16)
+		got := make([]search, choice.IntN(3))
+		for i := range got {
+			s := &got[i]
+			s.bucket, s.tagMask = new(bucket), ^entry(0)<<(19+choice.IntN(13))
+			for slot := range s.bucket {
+				s.bucket[slot] = half() | half()>>16
+			}
+			s.tag = half() & s.tagMask
 		}
-		mask := ^uint32(0) << (16 + choice.IntN(12))
-		tag := max(half()&mask, -mask)
-		p := probe{buckets: [2]*bucket{&pair[0], &pair[1]}, tag: tag, tagMask: mask}
-		compare(&p)
-		tagged, free := p.tagged, p.free
-		if wantTagged, wantFree := comparePortably(&pair[0], &pair[1], tag, mask); tagged != wantTagged || free != wantFree {
-			t.Fatalf("%x with tag %x under %x: got %x and %x, want %x and %x", pair, tag, mask, tagged, free, wantTagged, wantFree)
+		want := slices.Clone(got)
+		if even, wantEven := compare(got), comparePortably(want); even != wantEven || !slices.Equal(got, want) {
+			t.Fatalf("got %+v and %t, want %+v and %t", got, even, want, wantEven)
 		}
 	}
 }
@@ -150,7 +152,7 @@ func TestKeyIsTheSameInEveryRelease(t *testing.T) {
 
 func TestLayoutFitsCacheLines(t *testing.T) {
 	const lineBytes = 64
-	if unsafe.Sizeof(bucket{}) != lineBytes || unsafe.Offsetof(part{}.holes) > lineBytes || unsafe.Sizeof(part{}) > 3*lineBytes {
+	if unsafe.Sizeof(bucket{}) != 2*lineBytes || unsafe.Offsetof(part{}.gaps) != lineBytes || unsafe.Sizeof(part{}) != 4*lineBytes {
 		t.Errorf("a bucket has %d bytes, and a part %d", unsafe.Sizeof(bucket{}), unsafe.Sizeof(part{}))
 	}
 }

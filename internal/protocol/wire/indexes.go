@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 )
@@ -72,11 +73,8 @@ func Grouped[T comparable](c *Codec, items *[]T, limit uint32, index func(*T) *u
 	var indexes []uint32
 	at := index(&item)
 	if c.reading {
-		for *items = nil; ; {
-			indexes = c.appendIndexes(indexes[:0], limit)
-			if c.Require(len(*items)+len(indexes) <= int(limit)); len(indexes) == 0 {
-				return
-			}
+		*items = nil
+		for indexes := range c.Groups(limit) {
 			code(&item, c)
 			list := slices.Grow(*items, len(indexes))
 			for _, i := range indexes {
@@ -85,6 +83,7 @@ func Grouped[T comparable](c *Codec, items *[]T, limit uint32, index func(*T) *u
 			}
 			*items = list
 		}
+		return
 	}
 	for rest := *items; len(rest) > 0; {
 		item = rest[0]
@@ -100,4 +99,18 @@ func Grouped[T comparable](c *Codec, items *[]T, limit uint32, index func(*T) *u
 		code(&item, c)
 	}
 	c.put(0) // a group of no items
+}
+
+// Groups reads what [Grouped] wrote, and yields each group's indexes. The caller must then read the rest of its item.
+func (c *Codec) Groups(limit uint32) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		var indexes []uint32
+		for items := 0; ; {
+			indexes = c.appendIndexes(indexes[:0], limit)
+			items += len(indexes)
+			if c.Require(items <= int(limit)); len(indexes) == 0 || !yield(indexes) {
+				return
+			}
+		}
+	}
 }

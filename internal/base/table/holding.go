@@ -1,0 +1,236 @@
+package table
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"kestrel.example/kestrel/internal/base/hot"
+)
+
+// A Holding is a column of records, each of which its owner may hold for a while: it is locking them all, or staging them all.
+// A locked record has left the table, but may come back. A staged record is in the table, but may go again.
+//
+// A record is held by at most one holding, and only that frees it. Whether it is held is the state of its
+// entry, which a locked record keeps. So the search that a change needs anyway also finds any rival. The
+// holding has the place of each entry, so keeping a change takes one write and no search.
+//
+// A locked record has no position. Its entry's number leads to its holding, which has the only copy of it.
+type Holding[R Record] struct {
+	records []R
+	places  []place
+	state   entry  // locked or staged
+	first   uint16 // the number of the first record. They count on from there, and wrap, so a number is only a clue.
+}
+
+// A place says where a held record's entry is, and is zero for a record that is not held. From its lowest bit up, it has the
+// number of the slot within the index, that of the part, some of the record's key as a check, two flags, and a parity bit.
+type place uint64
+
+const (
+	partShift        = 32
+	checkShift       = partShift + MaxPartBits
+	checkMask  place = 1<<61 - 1<<checkShift
+	displaced  place = 1 << 61 // the entry is not in its first bucket
+	isHeld     place = 1 << 62
+)
+
+// placeOf returns the place of a slot in a search's bucket.
+func (t *Table[R]) placeOf(s *search, r *R, slot uint32) place {
+	at := place(s.number*bucketWords+slot) | place(t.PartOf(r))<<partShift | checkOf(s.key) | place(min(s.passed, 1))*displaced | isHeld
+	return at | place(bits.OnesCount64(uint64(at)))<<63
+}
+
+func checkOf(key uint64) place { return place(key) << checkShift & checkMask }
+
+func (at place) part() int { return int(uint16(at >> partShift)) }
+
+func (at place) bucket() uint32 { return uint32(at) / bucketWords }
+
+// Locking returns a holding that may lock some records. They must not change until [Table.Release].
+func (t *Table[R]) Locking(records []R) *Holding[R] { return t.open(records, locked) }
+
+// Staging is [Table.Locking] for a holding that may stage them.
+func (t *Table[R]) Staging(records []R) *Holding[R] { return t.open(records, staged) }
+
+func (t *Table[R]) open(records []R, state entry) *Holding[R] {
+	h := &Holding[R]{records: records, places: make([]place, len(records)), state: state, first: t.nextNumber}
+	t.holdings, t.nextNumber = append(t.holdings, h), t.nextNumber+uint16(len(records))
+	return h
+}
+
+// Release forgets a holding that holds nothing any more.
+func (t *Table[R]) Release(h *Holding[R]) {
+	if i := slices.Index(t.holdings, h); i >= 0 {
+		t.holdings = slices.Delete(t.holdings, i, i+1)
+	}
+}
+
+// Holds reports whether the holding's ith record is held by it.
+func (h *Holding[R]) Holds(i int) bool { return h.places[i] != 0 }
+
+// Records returns the whole column.
+func (h *Holding[R]) Records() []R { return h.records }
+
+func (h *Holding[R]) number(i int) uint32 { return uint32(h.first + uint16(i)) }
+
+// Held reports whether a record is locked or staged.
+func (t *Table[R]) Held(r *R) bool {
+	var s search
+	t.begin(&s, r)
+	slot, found := t.seek(&s, r, withLocked)
+	return found && s.bucket[slot].state() != plain
+}
+
+// locks reports whether the locked entry with some number is that of a record, given the place that it would then have.
+func (t *Table[R]) locks(number uint32, at place, r *R) bool {
+	const slotAndPart = 1<<checkShift - 1
+	for _, h := range slices.Backward(t.holdings) {
+		for i := int(uint16(number) - h.first); i < len(h.places); i += 1 << leastNumberBits {
+			if h.places[i] != 0 && (h.places[i]^at)&slotAndPart == 0 {
+				return equal(&h.records[i], r) || !t.expect(h.intact(i))
+			}
+		}
+	}
+	return !t.expect(false) // to a damaged table, it is safer held than absent
+}
+
+// intact reports whether a held record and its place still agree.
+func (h *Holding[R]) intact(i int) bool {
+	return bits.OnesCount64(uint64(h.places[i]))&1 == 0 && h.places[i]&checkMask == checkOf(Key(&h.records[i]))
+}
+
+// Lock takes a holding's ith record out of the table, and returns the position that it had. It returns [Absent] if that is not there, or is held.
+func (t *Table[R]) Lock(h *Holding[R], i int) (position uint32) {
+	var s search
+	t.begin(&s, &h.records[i])
+	if slot, found := t.seek(&s, &h.records[i], withoutLocked); found && s.bucket[slot].state() == plain {
+		return t.lockAt(&s, slot, h, i)
+	}
+	return Absent
+}
+
+func (t *Table[R]) lockAt(s *search, slot uint32, h *Holding[R], i int) (position uint32) {
+	e := &s.bucket[slot%bucketWords]
+	position = e.number(s.tagMask)
+	*e, h.places[i] = newEntry(s.tag, h.number(i), locked), t.placeOf(s, &h.records[i], slot)
+	s.part.locks++
+	t.vacate(s.part, position, s.key) // last, since it may build the index again
+	return position
+}
+
+// Stage adds a holding's ith record to the table, unless that is there or is locked.
+func (t *Table[R]) Stage(h *Holding[R], i int) bool {
+	var s search
+	r := &h.records[i]
+	t.begin(&s, r)
+	if _, found := t.seek(&s, r, withLocked); found {
+		return false
+	}
+	t.makeRoom(&s)
+	slot := t.insert(&s, s.part.nextPosition(), staged)
+	h.places[i] = t.placeOf(&s, r, slot)
+	t.store(s.part, r, s.key)
+	return true
+}
+
+// Resume holds a record again, in a table that was saved while it was held. It reports whether the table fits that.
+func (t *Table[R]) Resume(h *Holding[R], i int) bool {
+	s := search{part: &t.parts[t.PartOf(&h.records[i])], key: Key(&h.records[i])}
+	if h.state == locked {
+		t.makeRoom(&s)
+	}
+	return t.resume(&s, h, i)
+}
+
+func (t *Table[R]) resume(s *search, h *Holding[R], i int) bool {
+	r := &h.records[i]
+	t.restart(s)
+	slot, found := t.seek(s, r, withLocked)
+	switch {
+	case h.state == staged && found && s.bucket[slot].state() == plain:
+		s.bucket[slot].change(plain ^ staged)
+	case h.state == locked && !found:
+		slot = t.insert(s, h.number(i), locked)
+		s.part.locks++
+	default:
+		return false
+	}
+	h.places[i] = t.placeOf(s, r, slot)
+	return true
+}
+
+// reindexHoldings puts back what is held of a part, whose index has just been built from its records.
+func (t *Table[R]) reindexHoldings(p *part) {
+	type held struct {
+		*Holding[R]
+		i int
+	}
+	var all []held
+	for _, h := range t.holdings {
+		for i, at := range h.places {
+			if at.part() == int(p.number) && at != 0 {
+				if t.expect(h.intact(i)) {
+					all = append(all, held{h, i})
+				}
+				h.places[i] = 0 // before any is given a new place, which might be the same
+			}
+		}
+	}
+	p.locks = 0
+	for _, h := range all {
+		t.expect(t.resume(&search{part: p, key: Key(&h.records[h.i])}, h.Holding, h.i))
+	}
+}
+
+// entryAt returns the slot at a place. It is nil if the place has changed in memory.
+func (t *Table[R]) entryAt(at place) *entry {
+	if bits.OnesCount64(uint64(at))&1 == 0 && at != 0 && at.part() < len(t.parts) {
+		if x := &t.parts[at.part()].index; at.bucket() < x.buckets() {
+			return (*entry)(unsafe.Add(unsafe.Pointer(x.bucket(&t.pool, at.bucket())), uintptr(at%bucketWords)*unsafe.Sizeof(entry(0))))
+		}
+	}
+	return nil
+}
+
+// KeepAll frees the records of a holding from one up to another, all of which it holds. Locked ones are then gone for good, and staged ones stay.
+func (t *Table[R]) KeepAll(h *Holding[R], from, to int) {
+	var entries [hot.Stride]*entry
+	for burst := &t.scratch().burst; from < to; from += hot.Stride {
+		places := h.places[from:min(from+hot.Stride, to)]
+		for i, at := range places {
+			if entries[i] = t.entryAt(at); entries[i] != nil {
+				burst.Add(unsafe.Pointer(entries[i]))
+			}
+		}
+		burst.Fetch()
+		for i, e := range entries[:len(places)] {
+			t.free(h, from+i, e)
+		}
+	}
+}
+
+// free ends the hold on a record, given its entry, and reports whether that was as the holding had left it.
+func (t *Table[R]) free(h *Holding[R], i int, e *entry) bool {
+	at := h.places[i]
+	if h.places[i] = 0; e == nil || e.state() != h.state || e.even() != *e {
+		return t.expect(false)
+	}
+	if h.state == staged {
+		*e ^= staged ^ plain
+		return true
+	}
+	p := &t.parts[at.part()]
+	if *e, p.locks = 0, p.locks-1; at&displaced != 0 {
+		if key := Key(&h.records[i]); t.expect(at&checkMask == checkOf(key)) {
+			p.index.countPassed(&t.pool, key, at.bucket(), -1)
+		}
+	}
+	return true
+}
+
+// Free ends the hold on one record, as [Table.KeepAll] does. The caller may then undo the change, unless it returns false for damage.
+func (t *Table[R]) Free(h *Holding[R], i int) bool {
+	intact := t.expect(h.intact(i))
+	return t.free(h, i, t.entryAt(h.places[i])) && intact
+}

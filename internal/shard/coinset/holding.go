@@ -1,0 +1,105 @@
+package coinset
+
+import (
+	"encoding/binary"
+
+	"kestrel.example/kestrel/internal/base/hot"
+	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// This file journals what is done with held coins. A lock is saved as a removal and a staged coin as
+// an addition. The journal does not say which coins are held, so their holder saves that; see [Set.Resume].
+
+// A Holding is a column of coins that one batch may lock, or one that it may stage.
+type Holding = table.Holding[protocol.Hash]
+
+// Open returns the holdings for a batch's columns, which must not change until they are released.
+func (s *Set) Open(inputs, outputs []protocol.Hash) (locking, staging *Holding) {
+	return s.coins.Locking(inputs), s.coins.Staging(outputs)
+}
+
+// Release forgets a holding that holds nothing any more.
+func (s *Set) Release(h *Holding) { s.coins.Release(h) }
+
+// Held reports whether a coin is locked or staged.
+func (s *Set) Held(h *protocol.Hash) bool { return s.coins.Held(h) }
+
+// Lock takes a holding's ith coin out of the set, unless that is absent or held.
+func (s *Set) Lock(h *Holding, i int) bool {
+	position := s.coins.Lock(h, i)
+	if position != table.Absent {
+		s.journalRemoval(&h.Records()[i], position)
+	}
+	return position != table.Absent
+}
+
+// Stage adds a holding's ith coin to the set, unless that is there or is locked.
+func (s *Set) Stage(h *Holding, i int) bool {
+	staged := s.coins.Stage(h, i)
+	if staged {
+		s.journalAddition(&h.Records()[i])
+	}
+	return staged
+}
+
+// HoldAll locks all the inputs that it can, and stages all the outputs, in no set order. It returns the others.
+//
+// It takes the two columns by turns, so that outputs fill the gaps that inputs have just left.
+func (s *Set) HoldAll(locking, staging *Holding) (failed []*protocol.Hash) {
+	inputs, outputs := len(locking.Records()), len(staging.Records())
+	for from := 0; from < max(inputs, outputs); from += hot.Stride {
+		if from < inputs {
+			failed = s.lockAll(failed, locking, from, min(from+hot.Stride, inputs))
+		}
+		if from < outputs {
+			failed = s.stageAll(failed, staging, from, min(from+hot.Stride, outputs))
+		}
+	}
+	return failed
+}
+
+func (s *Set) lockAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
+	var positions [hot.Stride]uint32
+	s.coins.LockAll(h, from, positions[:to-from])
+	hashes, records := h.Records()[from:to], s.journal.roomFor((to-from)*binary.MaxVarintLen64)
+	written, before := *records, len(failed)
+	for i := range hashes {
+		if positions[i] == table.Absent {
+			failed = append(failed, &hashes[i])
+		} else {
+			written = appendHeader(written, kindRemove, s.placeOf(&hashes[i], positions[i]))
+		}
+	}
+	*records = written
+	s.pace.Removes += uint64(len(hashes) - (len(failed) - before))
+	return failed
+}
+
+func (s *Set) stageAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
+	s.coins.StageAll(h, from, to)
+	hashes, records := h.Records()[from:to], s.journal.roomFor((to-from)*(1+hashBytes))
+	written, before := *records, len(failed)
+	for i := range hashes {
+		if h.Holds(from + i) {
+			written = appendAdd(written, hashes[i])
+		} else {
+			failed = append(failed, &hashes[i])
+		}
+	}
+	*records = written
+	s.pace.Adds += uint64(len(hashes) - (len(failed) - before))
+	return failed
+}
+
+// Keep frees the coins of a holding from one up to another, all of which it holds, and lets their change stand.
+func (s *Set) Keep(h *Holding, from, to int) { s.coins.KeepAll(h, from, to) }
+
+// Unlock puts a locked coin back. It fails only if memory has changed.
+func (s *Set) Unlock(h *Holding, i int) bool { return s.coins.Free(h, i) && s.Add(&h.Records()[i]) }
+
+// Unstage takes a staged coin out again. It fails only if memory has changed.
+func (s *Set) Unstage(h *Holding, i int) bool { return s.coins.Free(h, i) && s.Remove(&h.Records()[i]) }
+
+// Resume holds a coin again that was held when the set was saved. It reports whether the set fits that.
+func (s *Set) Resume(h *Holding, i int) bool { return s.coins.Resume(h, i) }
