@@ -66,7 +66,7 @@ func TestLookingForAFlippedRecordThatWasPackedFindsNothing(t *testing.T) {
 	}
 	table.record(&table.parts[0], last)[20] ^= 1
 	table.Remove(record(0))
-	table.Pack(0)
+	table.pack(&table.parts[0])
 	if _, found := table.Find(record(last)); found || table.Intact(0) {
 		t.Errorf("found: %t; intact: %t", found, table.Intact(0))
 	}

@@ -28,8 +28,12 @@ func (t *Table[R]) FindAll(records []R, positions []uint32) {
 		searches := t.aimAll(&next, records[done:])
 		t.fetchTagged(&next.burst, searches)
 		for i := range searches {
-			s := &searches[i]
-			if positions[done] = Absent; s.tagged != 0 || s.passed != 0 {
+			switch s := &searches[i]; {
+			case s.record != nil && equal((*R)(s.record), &records[done]):
+				positions[done] = s.entry.number(s.tagMask)
+			case s.tagged == 0 && !s.bucket.wasPassed(s.key):
+				positions[done] = Absent
+			default:
 				positions[done], _ = t.Find(&records[done])
 			}
 			done++

@@ -72,7 +72,7 @@ func (s *Set) lockAll(failed []*protocol.Hash, h *Holding, from, to int) []*prot
 		}
 	}
 	*records = written
-	s.pace.Removes += uint64(len(hashes) - (len(failed) - before))
+	s.count(0, len(hashes)-(len(failed)-before))
 	return failed
 }
 
@@ -88,7 +88,7 @@ func (s *Set) stageAll(failed []*protocol.Hash, h *Holding, from, to int) []*pro
 		}
 	}
 	*records = written
-	s.pace.Adds += uint64(len(hashes) - (len(failed) - before))
+	s.count(len(hashes)-(len(failed)-before), 0)
 	return failed
 }
 

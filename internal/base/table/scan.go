@@ -1,0 +1,121 @@
+package table
+
+import (
+	"iter"
+	"slices"
+	"unsafe"
+)
+
+// This file checks and copies a part, a slice at a time, since a large one would hold up its caller for too long.
+
+// A Scan reads a part's records in the order of their positions, while the part goes on changing. The table
+// tells it of each change to what it has passed. So it ends with the digest, and the copy, of the part as it then is.
+type Scan[R Record] struct {
+	part   *part
+	next   uint32 // the first position that it has not passed
+	digest uint64 // of the records before that
+	write  func(position uint32, records []R)
+	bucket uint32 // the first that it has not checked, if it checks the index
+}
+
+// ScanIndex begins a scan which also checks that a search finds each record, and that no bit of the index has flipped.
+func (t *Table[R]) ScanIndex(part int) *Scan[R] { return t.ScanCopy(part, nil) }
+
+// ScanCopy begins a scan which passes on each record with its position, and again whenever another takes that position.
+func (t *Table[R]) ScanCopy(part int, write func(position uint32, records []R)) *Scan[R] {
+	s := &Scan[R]{part: &t.parts[part], write: write}
+	t.scans = append(t.scans, s)
+	return s
+}
+
+// Advance takes a scan on by about so many records at most, and returns how many it has read. The scan is over once it is done or not sound.
+// A copy that is done and sound has no gaps. The part has been packed, which changes the positions of a few records.
+func (t *Table[R]) Advance(s *Scan[R], most int) (read int, done, sound bool) {
+	p, sound := s.part, true
+	end := uint32(min(int(s.next)+min(most, maxPartRecords), int(max(p.end, s.next))))
+	for first, run := range t.runsBetween(p, s.next, end) {
+		for i := range run {
+			s.digest += Key(&run[i])
+		}
+		if read += len(run); s.write != nil {
+			s.write(first, run)
+		} else {
+			sound = t.finds(first, run) && sound
+		}
+	}
+	s.next, p.scanned, done = end, max(p.scanned, end), end >= p.end
+	for ; s.write == nil && s.bucket < p.index.buckets() && (done || uint64(s.bucket)*uint64(p.end) < uint64(end)*uint64(p.index.buckets())); s.bucket++ {
+		sound = compare([]search{{bucket: p.index.bucket(&t.pool, s.bucket)}}) && sound
+	}
+	if sound = sound && (!done || s.digest == p.digest); done && sound && s.write != nil {
+		t.pack(p)
+	}
+	if done || !sound {
+		t.scans, p.scanned = slices.DeleteFunc(t.scans, func(other *Scan[R]) bool { return other == s }), 0
+		for other := range t.scansOf(p) {
+			p.scanned = max(p.scanned, other.next)
+		}
+	}
+	return read, done, sound
+}
+
+// finds reports whether a search for each record of a run leads to its position.
+func (t *Table[R]) finds(first uint32, run []R) bool {
+	var positions [pageBytes / 16]uint32
+	t.FindAll(run, positions[:])
+	for i, position := range positions[:len(run)] {
+		if position != first+uint32(i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Table[R]) scansOf(p *part) iter.Seq[*Scan[R]] {
+	return func(yield func(*Scan[R]) bool) {
+		for _, s := range t.scans {
+			if s.part == p && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// entered tells the scans that have passed a position of the record that it now has.
+func (t *Table[R]) entered(p *part, position uint32, key uint64) {
+	for s := range t.scansOf(p) {
+		if position >= s.next {
+			continue
+		}
+		if s.digest += key; s.write != nil {
+			s.write(position, unsafe.Slice(t.record(p, position), 1))
+		}
+	}
+}
+
+// left tells them that its record has gone.
+func (t *Table[R]) left(p *part, position uint32, key uint64) {
+	for s := range t.scansOf(p) {
+		if position < s.next {
+			s.digest -= key
+		}
+	}
+}
+
+// Intact reports whether a part still has the digest that its additions and
+// removals add up to.
+func (t *Table[R]) Intact(part int) bool {
+	var digest uint64
+	for _, run := range t.Runs(part) {
+		for i := range run {
+			digest += Key(&run[i])
+		}
+	}
+	return digest == t.parts[part].digest
+}
+
+// Indexed is a whole [Table.ScanIndex] at once.
+func (t *Table[R]) Indexed(part int) bool {
+	_, _, sound := t.Advance(t.ScanIndex(part), maxPartRecords)
+	return sound
+}
