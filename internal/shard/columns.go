@@ -38,9 +38,9 @@ func (s *Shard) holdClear(b *batch) (others []int) {
 
 // appendUnclear appends the share of each hash in a column that may have failed, or whose range is not open.
 func (s *Shard) appendUnclear(shares []int, b *batch, column []protocol.Hash, failed sieve, ofColumn func(protocol.End) uint32) []int {
-	share := 0
+	share, open, partBits := 0, s.ranges.open, s.Layout.PartBits
 	for n := range column {
-		if h := &column[n]; !s.ranges.isOpen(h) || failed.mayHave(h) {
+		if h := &column[n]; !open[h.Part(partBits)] || failed.mayHave(h) {
 			for ofColumn(b.Ends[share]) <= uint32(n) {
 				share++
 			}

@@ -112,11 +112,9 @@ func (o *ownership) admits(share protocol.Share) bool {
 	return o.allOpen(share.Inputs) && o.allOpen(share.Outputs)
 }
 
-func (o *ownership) isOpen(h *protocol.Hash) bool { return o.open[o.rangeOf(h)] }
-
 func (o *ownership) allOpen(hashes []protocol.Hash) bool {
 	for i := range hashes {
-		if !o.isOpen(&hashes[i]) {
+		if !o.open[o.rangeOf(&hashes[i])] {
 			return false
 		}
 	}

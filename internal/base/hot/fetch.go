@@ -22,3 +22,6 @@ func (b *Burst) Fetch() {
 	fetch(b.addresses[:b.len])
 	b.len = 0
 }
+
+// Fetch starts to fetch some addresses together. It suits a loop that has one address for each index, and so need not count them.
+func Fetch(addresses []unsafe.Pointer) { fetch(addresses) }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"kestrel.example/kestrel/internal/base/hot"
@@ -17,8 +18,9 @@ const Absent = ^uint32(0)
 
 // A stride is the searches that wait for memory together.
 type stride struct {
-	all   [hot.Stride]search
-	burst hot.Burst
+	all       [hot.Stride]search
+	keys      [hot.Stride]uint64
+	addresses [2 * hot.Stride]unsafe.Pointer
 }
 
 // FindAll sets the position of each record.
@@ -26,11 +28,11 @@ func (t *Table[R]) FindAll(records []R, positions []uint32) {
 	var next stride
 	for done := 0; done < len(records); {
 		searches := t.aimAll(&next, records[done:])
-		t.fetchTagged(&next.burst, searches)
+		t.fetchTagged(&next, searches)
 		for i := range searches {
 			switch s := &searches[i]; {
 			case s.record != nil && equal((*R)(s.record), &records[done]):
-				positions[done] = s.entry.number(s.tagMask)
+				positions[done] = s.position
 			case s.tagged == 0 && !s.bucket.wasPassed(s.key):
 				positions[done] = Absent
 			default:
@@ -48,7 +50,7 @@ func (t *Table[R]) Prefetch(records []R) {
 	}
 	for next := new(stride); len(records) > 0; {
 		searches := t.aimAll(next, records)
-		t.fetchTagged(&next.burst, searches)
+		t.fetchTagged(next, searches)
 		records = records[len(searches):]
 	}
 }
@@ -57,10 +59,10 @@ func (t *Table[R]) Prefetch(records []R) {
 func (t *Table[R]) AddAll(records []R, added []bool) {
 	for done := 0; done < len(records); {
 		searches := t.aimAll(t.scratch(), records[done:])
-		t.fetchRoom(&t.stride.burst, searches)
+		t.fetchRoom(t.stride, searches)
 		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
 			s, r := &searches[i], &records[done]
-			if slot := s.free.first(); s.hasRoomAt(slot) {
+			if slot := s.free.first(); s.hasRoomAt(slot) && s.part.entries() < s.part.index.limit {
 				s.bucket[slot], added[done] = newEntry(s.tag, s.part.nextPosition(), plain), true
 				t.store(s.part, r, s.key)
 			} else {
@@ -74,11 +76,11 @@ func (t *Table[R]) AddAll(records []R, added []bool) {
 func (t *Table[R]) StageAll(h *Holding[R], from, to int) {
 	for from < to {
 		searches := t.aimAll(t.scratch(), h.records[from:to])
-		t.fetchRoom(&t.stride.burst, searches)
+		t.fetchRoom(t.stride, searches)
 		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, from = i+1, from+1 {
 			s, r := &searches[i], &h.records[from]
-			if slot := s.free.first(); s.hasRoomAt(slot) {
-				s.bucket[slot], h.places[from] = newEntry(s.tag, s.part.nextPosition(), staged), t.placeOf(s, r, slot)
+			if slot := s.free.first(); s.hasRoomAt(slot) && s.part.entries() < s.part.index.limit {
+				s.bucket[slot], h.places[from] = newEntry(s.tag, s.part.nextPosition(), staged), s.placeOf(slot)
 				t.store(s.part, r, s.key)
 			} else {
 				t.Stage(h, from)
@@ -90,14 +92,14 @@ func (t *Table[R]) StageAll(h *Holding[R], from, to int) {
 // hasRoomAt reports whether the record is certainly absent, and may have the first slot that was free. While a stride
 // only adds, each entry takes the first free slot that it meets. So if the same record has come since, that slot is taken.
 func (s *search) hasRoomAt(slot uint32) bool {
-	return s.tagged|slots(s.bucket[slot]) == 0 && s.free != 0 && !s.bucket.wasPassed(s.key) && s.part.entries() < s.part.index.limit()
+	return s.tagged|slots(s.bucket[slot]) == 0 && s.free != 0 && !s.bucket.wasPassed(s.key)
 }
 
 // LockAll is [Table.Lock] for as many records of a holding as there are positions, from one on.
 func (t *Table[R]) LockAll(h *Holding[R], from int, positions []uint32) {
 	for done := 0; done < len(positions); {
 		searches := t.aimAll(t.scratch(), h.records[from+done:from+len(positions)])
-		t.fetchTagged(&t.stride.burst, searches)
+		t.fetchTagged(t.stride, searches)
 		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
 			s := &searches[i]
 			if slot := s.tagged.first(); s.record != nil && s.bucket[slot] == s.entry && equal((*R)(s.record), &h.records[from+done]) {
@@ -119,30 +121,34 @@ func (t *Table[R]) scratch() *stride {
 
 // aimAll starts the searches for the first records, and compares their first buckets.
 func (t *Table[R]) aimAll(next *stride, records []R) []search {
-	searches, burst := next.all[:min(hot.Stride, len(records))], &next.burst
-	for i := range searches {
-		searches[i].part, searches[i].key = &t.parts[t.PartOf(&records[i])], Key(&records[i])
+	records = records[:min(hot.Stride, len(records))]
+	searches, addresses, parts, pool := next.all[:len(records)], &next.addresses, t.parts, t.pool
+	for i, key := range keysOf(records, next.keys[:]) {
+		searches[i].part, searches[i].key = &parts[t.PartOf(&records[i])], key
 	}
 	if !t.listsAreCached() {
 		for i := range searches {
-			burst.Add(unsafe.Pointer(searches[i].part))
-			burst.Add(searches[i].part.secondLine())
+			addresses[2*i], addresses[2*i+1] = unsafe.Pointer(searches[i].part), searches[i].part.secondLine()
 		}
-		burst.Fetch()
+		hot.Fetch(addresses[:2*len(searches)])
 		for i := range searches {
-			if p := searches[i].part; len(p.index.pages) > 0 {
-				burst.Add(unsafe.Pointer(&p.index.pages[p.index.home(searches[i].key)/pageBuckets]))
-				burst.Add(unsafe.Pointer(&p.holes[p.gaps%maxHoles]))
+			p := searches[i].part
+			addresses[2*i+1] = unsafe.Pointer(&p.holes[p.gaps%maxHoles])
+			if n := p.index.home(searches[i].key) / pageBuckets; int(n) < len(p.index.pages) {
+				addresses[2*i] = unsafe.Pointer(&p.index.pages[n])
 			}
 		}
-		burst.Fetch()
+		hot.Fetch(addresses[:2*len(searches)])
 	}
 	for i := range searches {
 		s := &searches[i]
-		s.aim(&t.pool)
-		s.bucket.fetch(burst)
+		b, x := &noBucket, &s.part.index
+		if s.start(); len(x.pages) > 0 {
+			b = x.bucket(&pool, s.number)
+		}
+		s.bucket = b
 	}
-	burst.Fetch()
+	fetchBuckets(searches)
 	t.compare(searches)
 	return searches
 }
@@ -150,51 +156,55 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 // listsAreCached reports whether the parts and their lists of pages are so few that fetching them would only cost time.
 func (t *Table[R]) listsAreCached() bool { return len(t.parts) <= 256 && len(t.pool.regions) <= 8 }
 
-// fetch must not index the bucket, since the check for nil would read it and wait.
-func (b *bucket) fetch(burst *hot.Burst) {
-	burst.Add(unsafe.Pointer(b))
-	burst.Add(unsafe.Add(unsafe.Pointer(b), unsafe.Sizeof(*b)/2))
-}
-
 // fetchTagged starts to fetch the record of each search's first entry with its tag, if that is plain. A search that has none goes on to its second bucket.
-func (t *Table[R]) fetchTagged(burst *hot.Burst, searches []search) {
-	var further [hot.Stride]*search
-	n := 0
+func (t *Table[R]) fetchTagged(next *stride, searches []search) {
+	var further uint64
 	for i := range searches {
-		if s := &searches[i]; s.tagged == 0 && s.bucket.wasPassed(s.key) && s.advance(&t.pool) {
-			s.bucket.fetch(burst)
-			further[n%hot.Stride], n = s, n+1
+		further |= uint64(searches[i].tagged-1) >> 31 << (i % hot.Stride)
+	}
+	for left := further; left != 0; left &= left - 1 {
+		i := bits.TrailingZeros64(left)
+		if s := &searches[i]; s.bucket.wasPassed(s.key) && s.advance(&t.pool) {
+			fetchBuckets(searches[i : i+1])
+		} else {
+			further &^= 1 << i
 		}
 	}
-	burst.Fetch()
-	for _, s := range further[:n] {
-		t.compare(unsafe.Slice(s, 1))
+	for ; further != 0; further &= further - 1 {
+		t.compare(searches[bits.TrailingZeros64(further):][:1])
 	}
 	for i := range searches {
 		s := &searches[i]
-		s.entry, s.record = s.bucket[s.tagged.first()], nil
-		if position := s.entry.number(s.tagMask); s.tagged != 0 && s.entry.state() == plain && position < s.part.end {
-			s.record = unsafe.Pointer(t.record(s.part, position))
-			burst.Add(s.record)
+		s.entry = s.bucket[s.tagged.first()]
+		if s.position = s.entry.number(s.tagMask); s.tagged == 0 || s.entry.state() != plain || s.position >= s.part.end {
+			s.position = Absent
 		}
 	}
-	burst.Fetch()
+	t.fetchRecords(next, searches)
 }
 
 // fetchRoom starts to fetch where the records will probably go, and the second buckets that will be needed.
-func (t *Table[R]) fetchRoom(burst *hot.Burst, searches []search) {
+func (t *Table[R]) fetchRoom(next *stride, searches []search) {
 	for i := range searches {
-		if s := &searches[i]; s.free == 0 || s.bucket.wasPassed(s.key) {
+		s := &searches[i]
+		if s.position = s.part.nextPosition(); s.free == 0 || s.bucket.wasPassed(s.key) {
 			x := &s.part.index
-			x.bucket(&t.pool, x.after(s.number)).fetch(burst)
+			fetchBuckets([]search{{bucket: x.bucket(&t.pool, x.after(s.number))}})
 		}
 	}
-	burst.Fetch()
+	t.fetchRecords(next, searches)
+}
+
+// fetchRecords takes the last two links. A search's record is nil if its position has no page.
+func (t *Table[R]) fetchRecords(next *stride, searches []search) {
+	addresses, pool, n := &next.addresses, t.pool, 0
 	for i := range searches {
-		p := searches[i].part
-		if position := p.nextPosition(); int(position/t.pageRecords()) < len(p.records) {
-			burst.Add(unsafe.Pointer(t.record(p, position)))
+		s, record := &searches[i], unsafe.Pointer(nil)
+		if pages, page := s.part.records, s.position/t.pageRecords(); int(page) < len(pages) {
+			record = unsafe.Add(pool.at(pages[page]), uintptr(s.position)*unsafe.Sizeof(*new(R))%pageBytes)
+			addresses[n%len(addresses)], n = record, n+1
 		}
+		s.record = record
 	}
-	burst.Fetch()
+	hot.Fetch(addresses[:n])
 }

@@ -13,3 +13,8 @@ func compare(searches []search) (even bool) {
 
 //go:noescape
 func compareAVX2(searches []search) (even bool)
+
+// fetchBuckets starts to bring the searches' buckets into the cache.
+//
+//go:noescape
+func fetchBuckets(searches []search)

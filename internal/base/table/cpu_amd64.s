@@ -67,3 +67,20 @@ done:
 	TESTL $1, R8
 	SETEQ even+24(FP)
 	RET
+
+// func fetchBuckets(searches []search)
+TEXT ·fetchBuckets(SB), NOSPLIT, $0-24
+	MOVQ searches_base+0(FP), DI
+	MOVQ searches_len+8(FP), CX
+
+next:
+	DECQ       CX
+	JLT        done
+	MOVQ       search_bucket(DI), SI
+	PREFETCHT0 (SI)
+	PREFETCHT0 64(SI)
+	ADDQ       $search__size, DI
+	JMP        next
+
+done:
+	RET

@@ -36,8 +36,8 @@ const (
 )
 
 // placeOf returns the place of a slot in a search's bucket.
-func (t *Table[R]) placeOf(s *search, r *R, slot uint32) place {
-	at := place(s.number*bucketWords+slot) | place(t.PartOf(r))<<partShift | checkOf(s.key) | place(min(s.passed, 1))*displaced | isHeld
+func (s *search) placeOf(slot uint32) place {
+	at := place(s.number*bucketWords+slot) | place(s.part.number)<<partShift | checkOf(s.key) | place(min(s.passed, 1))*displaced | isHeld
 	return at | place(bits.OnesCount64(uint64(at)))<<63
 }
 
@@ -113,7 +113,7 @@ func (t *Table[R]) Lock(h *Holding[R], i int) (position uint32) {
 func (t *Table[R]) lockAt(s *search, slot uint32, h *Holding[R], i int) (position uint32) {
 	e := &s.bucket[slot%bucketWords]
 	position = e.number(s.tagMask)
-	*e, h.places[i] = newEntry(s.tag, h.number(i), locked), t.placeOf(s, &h.records[i], slot)
+	*e, h.places[i] = newEntry(s.tag, h.number(i), locked), s.placeOf(slot)
 	s.part.locks++
 	t.vacate(s.part, position, s.key) // last, since it may build the index again
 	return position
@@ -129,7 +129,7 @@ func (t *Table[R]) Stage(h *Holding[R], i int) bool {
 	}
 	t.makeRoom(&s)
 	slot := t.insert(&s, s.part.nextPosition(), staged)
-	h.places[i] = t.placeOf(&s, r, slot)
+	h.places[i] = s.placeOf(slot)
 	t.store(s.part, r, s.key)
 	return true
 }
@@ -156,7 +156,7 @@ func (t *Table[R]) resume(s *search, h *Holding[R], i int) bool {
 	default:
 		return false
 	}
-	h.places[i] = t.placeOf(s, r, slot)
+	h.places[i] = s.placeOf(slot)
 	return true
 }
 
@@ -183,54 +183,50 @@ func (t *Table[R]) reindexHoldings(p *part) {
 	}
 }
 
-// entryAt returns the slot at a place. It is nil if the place has changed in memory.
-func (t *Table[R]) entryAt(at place) *entry {
-	if bits.OnesCount64(uint64(at))&1 == 0 && at != 0 && at.part() < len(t.parts) {
-		if x := &t.parts[at.part()].index; at.bucket() < x.buckets() {
-			return (*entry)(unsafe.Add(unsafe.Pointer(x.bucket(&t.pool, at.bucket())), uintptr(at%bucketWords)*unsafe.Sizeof(entry(0))))
-		}
-	}
-	return nil
-}
-
 // KeepAll frees the records of a holding from one up to another, all of which it holds. Locked ones are then gone for good, and staged ones stay.
 func (t *Table[R]) KeepAll(h *Holding[R], from, to int) {
-	var entries [hot.Stride]*entry
-	for burst := &t.scratch().burst; from < to; from += hot.Stride {
-		places := h.places[from:min(from+hot.Stride, to)]
-		for i, at := range places {
-			if entries[i] = t.entryAt(at); entries[i] != nil {
-				burst.Add(unsafe.Pointer(entries[i]))
-			}
-		}
-		burst.Fetch()
-		for i, e := range entries[:len(places)] {
-			t.free(h, from+i, e)
-		}
+	for ; from < to; from += hot.Stride {
+		t.expect(t.free(h, from, min(from+hot.Stride, to)))
 	}
-}
-
-// free ends the hold on a record, given its entry, and reports whether that was as the holding had left it.
-func (t *Table[R]) free(h *Holding[R], i int, e *entry) bool {
-	at := h.places[i]
-	if h.places[i] = 0; e == nil || e.state() != h.state || e.even() != *e {
-		return t.expect(false)
-	}
-	if h.state == staged {
-		*e ^= staged ^ plain
-		return true
-	}
-	p := &t.parts[at.part()]
-	if *e, p.locks = 0, p.locks-1; at&displaced != 0 {
-		if key := Key(&h.records[i]); t.expect(at&checkMask == checkOf(key)) {
-			p.index.countPassed(&t.pool, key, at.bucket(), -1)
-		}
-	}
-	return true
 }
 
 // Free ends the hold on one record, as [Table.KeepAll] does. The caller may then undo the change, unless it returns false for damage.
 func (t *Table[R]) Free(h *Holding[R], i int) bool {
-	intact := t.expect(h.intact(i))
-	return t.free(h, i, t.entryAt(h.places[i])) && intact
+	intact := h.intact(i)
+	return t.expect(t.free(h, i, i+1) && intact)
+}
+
+// noEntry stands in for the entry at a place that has changed in memory, and is never written.
+var noEntry entry
+
+// free ends the holds on a stride of records, and reports whether all their entries were as the holding had left them.
+func (t *Table[R]) free(h *Holding[R], from, to int) (sound bool) {
+	places, parts, pool, state := h.places[from:to], t.parts, t.pool, h.state
+	entries := t.scratch().addresses[:len(places)]
+	for i, at := range places {
+		e := unsafe.Pointer(&noEntry)
+		if at != 0 && bits.OnesCount64(uint64(at))&1 == 0 {
+			e = unsafe.Add(pool.at(parts[at.part()].index.pages[at.bucket()/pageBuckets]), uintptr(at)*unsafe.Sizeof(noEntry)%pageBytes)
+		}
+		entries[i] = e
+	}
+	hot.Fetch(entries)
+	sound = true
+	for i, at := range places {
+		switch e := (*entry)(entries[i]); {
+		case e.state() != state || bits.OnesCount32(uint32(*e))&1 != 0 || *e == 0:
+			sound = false
+		case state == staged:
+			*e ^= staged ^ plain
+		default:
+			p := &parts[at.part()]
+			if *e, p.locks = 0, p.locks-1; at&displaced != 0 {
+				if key := Key(&h.records[from+i]); t.expect(at&checkMask == checkOf(key)) {
+					p.index.countPassed(&t.pool, key, at.bucket(), -1)
+				}
+			}
+		}
+	}
+	clear(places)
+	return sound
 }

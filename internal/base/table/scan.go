@@ -34,9 +34,7 @@ func (t *Table[R]) Advance(s *Scan[R], most int) (read int, done, sound bool) {
 	p, sound := s.part, true
 	end := uint32(min(int(s.next)+min(most, maxPartRecords), int(max(p.end, s.next))))
 	for first, run := range t.runsBetween(p, s.next, end) {
-		for i := range run {
-			s.digest += Key(&run[i])
-		}
+		s.digest += digestOf(run)
 		if read += len(run); s.write != nil {
 			s.write(first, run)
 		} else {
@@ -107,9 +105,7 @@ func (t *Table[R]) left(p *part, position uint32, key uint64) {
 func (t *Table[R]) Intact(part int) bool {
 	var digest uint64
 	for _, run := range t.Runs(part) {
-		for i := range run {
-			digest += Key(&run[i])
-		}
+		digest += digestOf(run)
 	}
 	return digest == t.parts[part].digest
 }

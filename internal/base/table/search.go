@@ -44,7 +44,7 @@ func (t *Table[R]) seek(s *search, r *R, locks bool) (slot uint32, found bool) {
 				position := e.number(s.tagMask)
 				found = position < s.part.end && equal(t.record(s.part, position), r)
 			case locked:
-				found = locks && t.locks(e.number(s.tagMask), t.placeOf(s, r, slot), r)
+				found = locks && t.locks(e.number(s.tagMask), s.placeOf(slot), r)
 			}
 			if found {
 				return slot, true
@@ -75,7 +75,7 @@ func (t *Table[R]) insert(s *search, number uint32, state entry) (slot uint32) {
 
 // makeRoom grows a part's index if it is full, and then starts the search again.
 func (t *Table[R]) makeRoom(s *search) {
-	if p := s.part; p.entries() >= p.index.limit() {
+	if p := s.part; p.entries() >= p.index.limit {
 		t.reindex(p, t.grown(len(p.index.pages)))
 		t.restart(s)
 	}
@@ -128,13 +128,10 @@ func (t *Table[R]) reindex(p *part, pages int) (distinct bool) {
 	f.used, f.seen = zeroed(f.used, pages*pageBuckets), zeroed(f.seen, pages*pageBuckets*seenWords)
 
 	distinct = true
-	tagMask, buckets, used, seen := p.index.tagMask(), f.pages, f.used, f.seen
+	tagMask, buckets, used, seen := p.index.tagMask, f.pages, f.used, f.seen
 	var keys [pageBytes / 16]uint64
 	for first, run := range t.runs(p) {
-		for i := range run {
-			keys[i] = Key(&run[i])
-		}
-		for i, key := range keys[:len(run)] {
+		for i, key := range keysOf(run, keys[:]) {
 			n, position := p.index.home(key), first+uint32(i)
 			word, bit := &seen[n*seenWords+uint32(key>>6%seenWords)], uint64(1)<<(key%64)
 			if slot := used[n]; slot == bucketSlots {

@@ -152,7 +152,7 @@ func TestKeyIsTheSameInEveryRelease(t *testing.T) {
 
 func TestLayoutFitsCacheLines(t *testing.T) {
 	const lineBytes = 64
-	if unsafe.Sizeof(bucket{}) != 2*lineBytes || unsafe.Offsetof(part{}.gaps) != lineBytes || unsafe.Sizeof(part{}) != 4*lineBytes {
+	if unsafe.Sizeof(bucket{}) != 2*lineBytes || unsafe.Offsetof(part{}.digest) != lineBytes || unsafe.Sizeof(part{}) != 4*lineBytes {
 		t.Errorf("a bucket has %d bytes, and a part %d", unsafe.Sizeof(bucket{}), unsafe.Sizeof(part{}))
 	}
 }

@@ -205,3 +205,14 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestARemovalIsWrittenAsAnyOtherHeaderIs(t *testing.T) {
+	for bits := range 27 + 16 + 1 { // of the largest position and part
+		for _, argument := range []uint64{1<<bits - 1, 1 << bits, 0x5a5a5a5a5a5a & (1<<bits - 1)} {
+			room := make([]byte, 8)
+			if got, want := room[:putRemoval(room, argument)], appendHeader(nil, kindRemove, argument); !slices.Equal(got, want) {
+				t.Errorf("%#x is written as %x, want %x", argument, got, want)
+			}
+		}
+	}
+}

@@ -62,32 +62,32 @@ func (s *Set) HoldAll(locking, staging *Holding) (failed []*protocol.Hash) {
 func (s *Set) lockAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
 	var positions [hot.Stride]uint32
 	s.coins.LockAll(h, from, positions[:to-from])
-	hashes, records := h.Records()[from:to], s.journal.roomFor((to-from)*binary.MaxVarintLen64)
-	written, before := *records, len(failed)
-	for i := range hashes {
-		if positions[i] == table.Absent {
+	hashes, room, before := h.Records()[from:to], s.journal.extend((to-from)*binary.MaxVarintLen64), len(failed)
+	for i, position := range positions[:len(hashes)] {
+		if position == table.Absent {
 			failed = append(failed, &hashes[i])
 		} else {
-			written = appendHeader(written, kindRemove, s.placeOf(&hashes[i], positions[i]))
+			room = room[putRemoval(room, s.placeOf(&hashes[i], position)):]
 		}
 	}
-	*records = written
+	s.journal.retract(len(room))
 	s.count(0, len(hashes)-(len(failed)-before))
 	return failed
 }
 
 func (s *Set) stageAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
 	s.coins.StageAll(h, from, to)
-	hashes, records := h.Records()[from:to], s.journal.roomFor((to-from)*(1+hashBytes))
-	written, before := *records, len(failed)
+	hashes, room, before := h.Records()[from:to], s.journal.extend((to-from)*(1+hashBytes)), len(failed)
 	for i := range hashes {
 		if h.Holds(from + i) {
-			written = appendAdd(written, hashes[i])
+			hash := hashes[i] // or the copy would be a call, in case the two overlap
+			room[0], *(*protocol.Hash)(room[1:]) = 1<<kindBits|kindAdd, hash
+			room = room[1+hashBytes:]
 		} else {
 			failed = append(failed, &hashes[i])
 		}
 	}
-	*records = written
+	s.journal.retract(len(room))
 	s.count(len(hashes)-(len(failed)-before), 0)
 	return failed
 }
