@@ -34,15 +34,15 @@ func TestABuildNoticesALostSuccession(t *testing.T) {
 	d, ctx, heir := newDesk(t).base(), t.Context(), money.KeyFromSeed(money.Seed{2}).Owner()
 	d.Cluster.Map().Topology.Issuer = heir // without which no coordinator admits it
 	d.shipMap()
-	succession, byHeir, byFormer := d.succession(), wholeSupply, wholeSupply
-	byHeir.Issuer, byFormer.Issuer = heir, d.Cluster.Genesis.Issuer()
-	wantError[restore.Built](t, "a succession may be lost")(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	succession, unsaid, byHeir, byFormer := d.succession(), d.books(0), d.books(0), d.books(0)
+	unsaid.Issuer, byHeir.Issuer = money.Owner{}, heir
+	wantError[restore.Built](t, "--redeemed and --issuer")(d.afresh().Build(ctx, allDestroyed, unsaid))
 	wantError[restore.Built](t, "a succession is lost")(d.afresh().Build(ctx, allDestroyed, byHeir))
 	must(d.afresh().Build(ctx, allDestroyed, byFormer))
 
 	succession.settled()
 	d.ship()
-	if built := must(d.afresh().Build(ctx, allDestroyed, wholeSupply)); built.Issuer != heir {
+	if built := must(d.afresh().Build(ctx, allDestroyed, byHeir)); built.Issuer != heir {
 		t.Errorf("the issuer is %s", built.Issuer)
 	}
 }
@@ -51,7 +51,7 @@ func TestOtherMachinesOutvoteTheClockOfABuild(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
 	for _, trueTime := range []time.Time{time.Now().Add(time.Hour), time.Now().AddDate(-1, 0, 0)} {
 		d.claimAt("second", time.Now())
-		o, terms := d.claimAt("first", trueTime), wholeSupply
+		o, terms := d.claimAt("first", trueTime), d.books(0)
 		must(d.afresh().Build(ctx, o, terms))
 		d.claimAt("second", trueTime)
 		wantError[restore.Built](t, "the files were written by first at")(d.afresh().Build(ctx, o, terms))
@@ -91,6 +91,29 @@ func TestABackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
 				t.Errorf("%s after the backup's end, the new time is %s more than a window ahead", time.Since(trueTime), lead)
 			}
 			time.Sleep(2 * lag)
+		}
+	})
+}
+
+// A record of 1bac1a95 does not say how far the sites' clocks were ahead of the backup's.
+func TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
+	const lag = 30 * time.Minute
+	d, trueTime := newDesk(t).base(), time.Now()
+	d.pass(trueTime.Unix() - d.time)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(trueTime.Add(-lag)))
+		d.Append(home, d.entries[home][d.shipped[home]].Data)
+		check(d.Flush(t.Context()))
+		time.Sleep(2 * lag)
+		wantError[restore.Built](t, "give --backup-clock-behind")(d.Build(t.Context(), allDestroyed, d.books(0)))
+		o := allDestroyed
+		o.BackupBehind = new(3 * lag)
+		wantError[restore.Plan](t, "correct one or the other")(d.Plan(t.Context(), o))
+		for behind, want := range map[time.Duration]time.Duration{lag: 0, 0: lag} { // with 0, it was the cluster that was ahead
+			o.BackupBehind = &behind
+			if lead := time.Until(time.Unix(must(d.Plan(t.Context(), o)).LogTime-d.Machines.Limits.WindowSeconds, 0)); (lead - want).Abs() > time.Minute {
+				t.Errorf("with a clock that was %s behind, the new time is %s more than a window ahead", behind, lead)
+			}
 		}
 	})
 }

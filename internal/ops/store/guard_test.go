@@ -97,7 +97,7 @@ func (d dripping) Read(b []byte) (int, error) {
 }
 
 func (d dripping) open() Store {
-	return Only(s3{client: must(minio.New("s3.test", &minio.Options{Region: "us-east-1", Transport: d})), bucket: "bucket"}, "")
+	return Only(&s3{client: must(minio.New("s3.test", &minio.Options{Region: "us-east-1", Transport: d})), bucket: "bucket"}, "")
 }
 
 func TestEveryCallEndsOnceItStallsButNotWhileItGetsOn(t *testing.T) {
@@ -129,6 +129,31 @@ func TestNoStoreIsBegunWhereAFileSystemShouldBeMounted(t *testing.T) {
 			t.Errorf("%s gives %v", path, err)
 		}
 	}
+}
+
+func TestAStoreIsBegunOnlyBelowAMountPointThatTheOperatorHasNamed(t *testing.T) {
+	mounted, bare, links := resolved(t.TempDir()), t.TempDir(), t.TempDir()
+	must(0, errors.Join(os.Symlink(mounted, links+"/in"), os.Symlink(bare, mounted+"/out")))
+	host := fstest.MapFS{"proc/self/mounts": {Data: []byte("/dev/a / ext4\n/dev/b " + mounted + " xfs\n")}}
+	for _, c := range []struct{ path, point, refusal string }{
+		{mounted + "/new/store", mounted + "/", ""},
+		{mounted, mounted, ""},
+		{links + "/in/store", links + "/in", ""},
+		{bare + "/store", "/", ""},
+		{mounted + "/store", "", "give --mount-point"},
+		{bare + "/store", bare, "nothing is mounted"},
+		{bare + "/missing/store", bare + "/missing", "nothing is mounted"},
+		{mounted + "2/store", mounted, "is not on"},
+		{mounted + "/out/store", mounted, "is not on"},
+	} {
+		if err := checkMountPoint(host, c.path, c.point); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s on %q gives %v, want %q", c.path, c.point, err, c.refusal)
+		}
+	}
+	if noTable := (fstest.MapFS{}); checkMountPoint(noTable, bare, bare) == nil || checkMountPoint(noTable, "/dev/store", "/dev") != nil {
+		t.Error("without the kernel's table, a bare directory passes or /dev does not")
+	}
+	must(0, CheckMountPoint("s3://bucket/prefix", ""))
 }
 
 func TestALinkDoesNotHideABareMountPoint(t *testing.T) {
