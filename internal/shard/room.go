@@ -16,6 +16,12 @@ func (s *Shard) presentRoom() room {
 // refusesCoins is what a leader tells the coordinators. One host's limit must not decide that for all five.
 func (s *Shard) refusesCoins() bool { return s.fills(s.presentRoom().agreedBytes) }
 
+// refusesMerges reports whether not even a merge may add coins to the shard. Without that, a payer could split coins elsewhere and merge them here without end.
+func (s *Shard) refusesMerges() bool {
+	limit := s.presentRoom().agreedBytes
+	return s.fills(limit) && s.fills(limit+s.Limits.MergeBytes)
+}
+
 // full reports whether this replica is at its own limit.
 func (s *Shard) full() bool { return s.fills(s.presentRoom().ownBytes) }
 

@@ -1,6 +1,6 @@
 # 2200. A full shard keeps growing with the others
 
-Mended in part. 2027-01-09. An attack on the fix of [bug 2083](2083-one-full-shard-stops-all-change.md) found it on real processes. That fix had caused it. No answer was wrong.
+Mended. 2027-01-09 and 2027-01-10. An attack on the fix of [bug 2083](2083-one-full-shard-stops-all-change.md) found it on real processes. That fix had caused it. No answer was wrong.
 
 ## How it showed
 
@@ -14,9 +14,13 @@ While a shard was full, the cluster's number of coins used to be frozen. Now the
 
 Those payments too are refused if they add coins to a full shard. Merges are still taken, and so is one coin into one.
 
-## What is left
+## The second fix
 
-Merges and payments of one coin into one can still carry coins into a full shard, if they are most of the traffic or a payer aims them. `TestNoPayerGrowsAFullShardBySplittingElsewhere` shows it, and is expected to fail.
+Merges and payments of one coin into one could still carry coins into a full shard, if they were most of the traffic or a payer aimed them. No rule about one payment's shape can stop that, since the payer splits its coins elsewhere first.
+So a full shard keeps 16 MiB for them, which is about 440,000 coins. Once that is used up its replies say `Overfull`, and the coordinators refuse every payment that would leave it more coins. A merge that leaves it no more is always taken.
+
+That narrows SE10 in this one case. The other choice was that all five replicas run out of memory, which takes no merge at all. No entry does anything new: the leader refuses before it logs. An older coordinator skips the flag, and refuses as before.
+`TestNoPayerGrowsAFullShardBySplittingElsewhere` fails without the fix. It was not tried on real processes.
 
 The first attempt refused one coin into one as well. It was dropped on reading that a wallet's marks have that shape, so a full shard would stop wallets that only want to merge. Merges must be taken (SE10).
 

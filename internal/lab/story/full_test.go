@@ -1,5 +1,3 @@
-//go:build findings
-
 package story
 
 import (
@@ -14,7 +12,7 @@ import (
 func TestNoPayerGrowsAFullShardBySplittingElsewhere(t *testing.T) {
 	const count = 4 * protocol.MaxHashes
 	s := newStage(t)
-	s.limits = shard.Limits{SetBytes: int64(count * protocol.HashBytes)}
+	s.limits = shard.Limits{SetBytes: int64(count * protocol.HashBytes), MergeBytes: 1}
 	ins := coins{s.coinAt(right)}
 	for range count {
 		ins = append(ins, s.coinAt(left))
@@ -29,5 +27,16 @@ func TestNoPayerGrowsAFullShardBySplittingElsewhere(t *testing.T) {
 	s.settle(a)
 	if slices.Contains(s.answers[move.Tag], protocol.Confirmed) {
 		t.Error("the full shard has gained a coin, and the cluster has too")
+	}
+	a.expectOutcome(a.payment(split.Outputs, coins{s.coinAt(left)}), protocol.ShardFull)
+	for _, p := range [][2]coins{ // merges that leave it no larger
+		{split.Outputs, {s.coinAt(right)}},
+		{ins[1:3], {s.coinAt(left)}},
+		{ins[3:4], {s.coinAt(left)}},
+	} {
+		taken := a.payment(p[0], p[1])
+		a.submit(taken)
+		s.settle(a)
+		s.expect(taken, protocol.Confirmed)
 	}
 }
