@@ -25,3 +25,14 @@ func (b *Burst) Fetch() {
 
 // Fetch starts to fetch some addresses together. It suits a loop that has one address for each index, and so need not count them.
 func Fetch(addresses []unsafe.Pointer) { fetch(addresses) }
+
+// FetchBytes starts to fetch a few kilobytes that lie together.
+func FetchBytes(memory []byte) {
+	const lineBytes = 64
+	var addresses [Stride]unsafe.Pointer
+	lines := min(len(memory)/lineBytes, len(addresses))
+	for i := range lines {
+		addresses[i] = unsafe.Pointer(&memory[i*lineBytes])
+	}
+	fetch(addresses[:lines])
+}

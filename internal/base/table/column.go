@@ -21,6 +21,7 @@ type stride struct {
 	all       [hot.Stride]search
 	keys      [hot.Stride]uint64
 	addresses [2 * hot.Stride]unsafe.Pointer
+	moves     uint64 // of the table, when they were aimed
 }
 
 // FindAll sets the position of each record.
@@ -28,6 +29,7 @@ func (t *Table[R]) FindAll(records []R, positions []uint32) {
 	var next stride
 	for done := 0; done < len(records); {
 		searches := t.aimAll(&next, records[done:])
+		t.compare(searches)
 		t.fetchTagged(&next, searches)
 		for i := range searches {
 			switch s := &searches[i]; {
@@ -50,6 +52,7 @@ func (t *Table[R]) Prefetch(records []R) {
 	}
 	for next := new(stride); len(records) > 0; {
 		searches := t.aimAll(next, records)
+		t.compare(searches)
 		t.fetchTagged(next, searches)
 		records = records[len(searches):]
 	}
@@ -58,9 +61,11 @@ func (t *Table[R]) Prefetch(records []R) {
 // AddAll adds the records that are not there, and sets which those were.
 func (t *Table[R]) AddAll(records []R, added []bool) {
 	for done := 0; done < len(records); {
-		searches := t.aimAll(t.scratch(), records[done:])
-		t.fetchRoom(t.stride, searches)
-		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
+		next := &t.scratch()[0]
+		searches := t.aimAll(next, records[done:])
+		t.compare(searches)
+		t.fetchRoom(next, searches)
+		for i := 0; i < len(searches) && t.moves == next.moves; i, done = i+1, done+1 {
 			s, r := &searches[i], &records[done]
 			if slot := s.free.first(); s.hasRoomAt(slot) && s.part.entries() < s.part.index.limit {
 				s.bucket[slot], added[done] = newEntry(s.tag, s.part.nextPosition(), plain), true
@@ -72,19 +77,59 @@ func (t *Table[R]) AddAll(records []R, added []bool) {
 	}
 }
 
-// StageAll is [Table.Stage] for the records of a holding from one up to another.
-func (t *Table[R]) StageAll(h *Holding[R], from, to int) {
-	for from < to {
-		searches := t.aimAll(t.scratch(), h.records[from:to])
-		t.fetchRoom(t.stride, searches)
-		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, from = i+1, from+1 {
-			s, r := &searches[i], &h.records[from]
-			if slot := s.free.first(); s.hasRoomAt(slot) && s.part.entries() < s.part.index.limit {
-				s.bucket[slot], h.places[from] = newEntry(s.tag, s.part.nextPosition(), staged), s.placeOf(slot)
-				t.store(s.part, r, s.key)
-			} else {
-				t.Stage(h, from)
-			}
+// HoldAll is [Table.Lock] for each record of one holding, and [Table.Stage] for each of another. It takes a stride of
+// each by turns, and tells of each stride when that is done. So one is worked on while the other's memory
+// arrives, and staged records fill the gaps that locked ones have just left.
+func (t *Table[R]) HoldAll(locking, staging *Holding[R], locked func(from int, positions []uint32), staged func(from, to int)) {
+	var positions [hot.Stride]uint32
+	ins, outs := &t.scratch()[0], &t.scratch()[1]
+	locks := t.aimAll(ins, locking.records)
+	for in, out := 0, 0; in < len(locking.records) || out < len(staging.records); {
+		t.compareAimed(ins, locks, locking.records[in:])
+		t.fetchTagged(ins, locks)
+		stages := t.aimAll(outs, staging.records[out:])
+		t.lockAll(ins, locking, in, positions[:len(locks)])
+		locked(in, positions[:len(locks)])
+		in += len(locks)
+
+		t.compareAimed(outs, stages, staging.records[out:])
+		t.fetchRoom(outs, stages)
+		locks = t.aimAll(ins, locking.records[in:])
+		t.stageAll(outs, staging, out, out+len(stages))
+		staged(out, out+len(stages))
+		out += len(stages)
+	}
+}
+
+// compareAimed compares the buckets of searches that were aimed before the last changes.
+func (t *Table[R]) compareAimed(next *stride, searches []search, records []R) {
+	if next.moves != t.moves {
+		t.aimAll(next, records)
+	}
+	t.compare(searches)
+}
+
+func (t *Table[R]) lockAll(next *stride, h *Holding[R], from int, positions []uint32) {
+	records := h.records[from:][:len(positions)]
+	for i := range records {
+		s := &next.all[i%hot.Stride]
+		if slot := s.tagged.first(); t.moves == next.moves && s.record != nil && s.bucket[slot] == s.entry && equal((*R)(s.record), &records[i]) {
+			positions[i] = t.lockAt(s, slot, h, from+i)
+		} else {
+			positions[i] = t.Lock(h, from+i)
+		}
+	}
+}
+
+func (t *Table[R]) stageAll(next *stride, h *Holding[R], from, to int) {
+	records, places := h.records[from:to], h.places[from:to]
+	for i := range records {
+		s := &next.all[i%hot.Stride]
+		if slot := s.free.first(); t.moves == next.moves && s.hasRoomAt(slot) && s.part.entries() < s.part.index.limit {
+			s.bucket[slot], places[i] = newEntry(s.tag, s.part.nextPosition(), staged), s.placeOf(slot)
+			t.store(s.part, &records[i], s.key)
+		} else {
+			t.Stage(h, from+i)
 		}
 	}
 }
@@ -95,33 +140,18 @@ func (s *search) hasRoomAt(slot uint32) bool {
 	return s.tagged|slots(s.bucket[slot]) == 0 && s.free != 0 && !s.bucket.wasPassed(s.key)
 }
 
-// LockAll is [Table.Lock] for as many records of a holding as there are positions, from one on.
-func (t *Table[R]) LockAll(h *Holding[R], from int, positions []uint32) {
-	for done := 0; done < len(positions); {
-		searches := t.aimAll(t.scratch(), h.records[from+done:from+len(positions)])
-		t.fetchTagged(t.stride, searches)
-		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i, done = i+1, done+1 {
-			s := &searches[i]
-			if slot := s.tagged.first(); s.record != nil && s.bucket[slot] == s.entry && equal((*R)(s.record), &h.records[from+done]) {
-				positions[done] = t.lockAt(s, slot, h, from+done)
-			} else {
-				positions[done] = t.Lock(h, from+done)
-			}
-		}
+// scratch returns the strides of the one goroutine that may change the table.
+func (t *Table[R]) scratch() *[2]stride {
+	if t.strides == nil {
+		t.strides = new([2]stride)
 	}
+	return t.strides
 }
 
-// scratch returns the stride of the one goroutine that may change the table.
-func (t *Table[R]) scratch() *stride {
-	if t.stride == nil {
-		t.stride = new(stride)
-	}
-	return t.stride
-}
-
-// aimAll starts the searches for the first records, and compares their first buckets.
+// aimAll starts the searches for the first records, and the fetching of their first buckets.
 func (t *Table[R]) aimAll(next *stride, records []R) []search {
-	records = records[:min(hot.Stride, len(records))]
+	hot.FetchBytes(Bytes(records[min(hot.Stride, len(records)):min(2*hot.Stride, len(records))])) // the processor loses track of a column amid the bursts
+	records, next.moves = records[:min(hot.Stride, len(records))], t.moves
 	searches, addresses, parts, pool := next.all[:len(records)], &next.addresses, t.parts, t.pool
 	for i, key := range keysOf(records, next.keys[:]) {
 		searches[i].part, searches[i].key = &parts[t.PartOf(&records[i])], key
@@ -149,7 +179,6 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 		s.bucket = b
 	}
 	fetchBuckets(searches)
-	t.compare(searches)
 	return searches
 }
 

@@ -26,7 +26,7 @@ func TestColumnsGiveTheResultsOfOneRecordAtATime(t *testing.T) {
 			got.FindAll(column, positions)
 		case draw == 1 == (round < 600):
 			h := got.Locking(column)
-			got.LockAll(h, 0, positions)
+			holdAll(got, h, positions)
 			for i := range column {
 				if h.Holds(i) {
 					got.KeepAll(h, i, i+1)

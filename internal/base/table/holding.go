@@ -185,24 +185,29 @@ func (t *Table[R]) reindexHoldings(p *part) {
 
 // KeepAll frees the records of a holding from one up to another, all of which it holds. Locked ones are then gone for good, and staged ones stay.
 func (t *Table[R]) KeepAll(h *Holding[R], from, to int) {
-	for ; from < to; from += hot.Stride {
-		t.expect(t.free(h, from, min(from+hot.Stride, to)))
+	now, next := &t.scratch()[0].addresses, &t.scratch()[1].addresses
+	entries := t.locate(now, h.places[from:to])
+	for from < to { // each stride's entries arrive while the one before is freed
+		following := t.locate(next, h.places[from+len(entries):to])
+		t.expect(t.free(h, from, entries))
+		from, entries, now, next = from+len(entries), following, next, now
 	}
 }
 
 // Free ends the hold on one record, as [Table.KeepAll] does. The caller may then undo the change, unless it returns false for damage.
 func (t *Table[R]) Free(h *Holding[R], i int) bool {
 	intact := h.intact(i)
-	return t.expect(t.free(h, i, i+1) && intact)
+	return t.expect(t.free(h, i, t.locate(&t.scratch()[0].addresses, h.places[i:i+1])) && intact)
 }
 
 // noEntry stands in for the entry at a place that has changed in memory, and is never written.
 var noEntry entry
 
-// free ends the holds on a stride of records, and reports whether all their entries were as the holding had left them.
-func (t *Table[R]) free(h *Holding[R], from, to int) (sound bool) {
-	places, parts, pool, state := h.places[from:to], t.parts, t.pool, h.state
-	entries := t.scratch().addresses[:len(places)]
+// locate starts to fetch the entries at the first of some places, and returns their addresses.
+func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, places []place) (entries []unsafe.Pointer) {
+	parts, pool := t.parts, t.pool
+	places = places[:min(hot.Stride, len(places))]
+	entries = room[:len(places)]
 	for i, at := range places {
 		e := unsafe.Pointer(&noEntry)
 		if at != 0 && bits.OnesCount64(uint64(at))&1 == 0 {
@@ -211,7 +216,12 @@ func (t *Table[R]) free(h *Holding[R], from, to int) (sound bool) {
 		entries[i] = e
 	}
 	hot.Fetch(entries)
-	sound = true
+	return entries
+}
+
+// free ends the holds on some records, from one on, and reports whether all their entries were as the holding had left them.
+func (t *Table[R]) free(h *Holding[R], from int, entries []unsafe.Pointer) (sound bool) {
+	places, parts, state, sound := h.places[from:][:len(entries)], t.parts, h.state, true
 	for i, at := range places {
 		switch e := (*entry)(entries[i]); {
 		case e.state() != state || bits.OnesCount32(uint32(*e))&1 != 0 || *e == 0:

@@ -26,39 +26,53 @@ func (m *heldModel) removed(r record, state entry, position uint32) {
 	m.states[r], m.history = state, append(m.history, func(b *Builder[record]) { b.Remove(part, position) })
 }
 
-func (m *heldModel) hold(count int) {
-	column := make([]record, count)
-	for i := range column {
-		if column[i] = m.pick(); i > 0 && m.choice.IntN(12) == 0 {
-			column[i] = column[max(0, i-1-m.choice.IntN(40))]
+// holdAll holds one column by itself, and sets the positions of what it locks.
+func holdAll(t *Table[record], h *Holding[record], positions []uint32) {
+	both := map[entry]*Holding[record]{locked: {}, staged: {}, h.state: h}
+	t.HoldAll(both[locked], both[staged], func(from int, some []uint32) { copy(positions[from:], some) }, func(int, int) {})
+}
+
+// hold locks one column and stages another, together or a record at a time.
+func (m *heldModel) hold(longest int) {
+	all := make([]record, m.choice.IntN(2*longest))
+	for i := range all {
+		if all[i] = m.pick(); i > 0 && m.choice.IntN(12) == 0 {
+			all[i] = all[max(0, i-1-m.choice.IntN(40))]
 		}
 	}
-	h, positions := m.table.open(column, []entry{locked, staged}[m.choice.IntN(2)]), make([]uint32, count)
-	switch whole := m.choice.IntN(4) > 0; {
-	case whole && h.state == locked:
-		m.table.LockAll(h, 0, positions)
-	case whole:
-		m.table.StageAll(h, 0, count)
-	default:
-		for i := range column {
-			if h.state == locked {
-				positions[i] = m.table.Lock(h, i)
-			} else {
-				m.table.Stage(h, i)
+	inputs := m.choice.IntN(len(all) + 1)
+	locking, staging := m.table.Locking(all[:inputs]), m.table.Staging(all[inputs:])
+	m.holdings = append(m.holdings, locking, staging)
+	wereLocked := func(from int, positions []uint32) {
+		for i, position := range positions {
+			r := locking.records[from+i]
+			if want := m.states[r] == plain; locking.Holds(from+i) != want || want != (position != Absent) {
+				m.Fatalf("a record in state %d was locked: %t", m.states[r], !want)
+			} else if want {
+				m.removed(r, locked, position)
 			}
 		}
 	}
-	for i, r := range column {
-		want := h.state == locked && m.states[r] == plain || h.state == staged && m.states[r] == 0
-		if h.Holds(i) != want || h.state == locked && want != (positions[i] != Absent) {
-			m.Fatalf("a holding of kind %d holds a record in state %d: %t", h.state, m.states[r], h.Holds(i))
-		} else if want && h.state == locked {
-			m.removed(r, locked, positions[i])
-		} else if want {
-			m.added(r, staged)
+	wereStaged := func(from, to int) {
+		for i, r := range staging.records[from:to] {
+			if want := m.states[r] == 0; staging.Holds(from+i) != want {
+				m.Fatalf("a record in state %d was staged: %t", m.states[r], !want)
+			} else if want {
+				m.added(r, staged)
+			}
 		}
 	}
-	m.holdings = append(m.holdings, h)
+	if m.choice.IntN(4) > 0 {
+		m.table.HoldAll(locking, staging, wereLocked, wereStaged)
+		return
+	}
+	for i := range locking.records {
+		wereLocked(i, []uint32{m.table.Lock(locking, i)})
+	}
+	for i := range staging.records {
+		m.table.Stage(staging, i)
+		wereStaged(i, i+1)
+	}
 }
 
 // end keeps or undoes some of what a holding holds, or all of it.
@@ -142,7 +156,7 @@ func TestHoldingsAgainstAModel(t *testing.T) {
 		m := &heldModel{T: t, choice: choice, states: map[record]entry{}, table: New[record](Options{PartBits: int(seed % 3), GrowthPercent: 12})}
 		records, longest, steps := 50<<(seed%8), 600, 150
 		if seed == 0 { // a holding has more records than there are numbers, and a position needs over 16 bits
-			records, longest, steps = 400_000, 200_000, 14
+			records, longest, steps = 400_000, 150_000, 24
 		}
 		m.pick = func() record {
 			if seed%4 == 1 {
@@ -152,11 +166,11 @@ func TestHoldingsAgainstAModel(t *testing.T) {
 		}
 		for step := range steps {
 			switch draw := choice.IntN(40); {
-			case draw < 20 || len(m.holdings) == 0:
-				m.hold(choice.IntN(longest))
-			case draw < 25:
+			case draw < 12 || len(m.holdings) == 0:
+				m.hold(longest)
+			case draw < 18:
 				m.end(m.holdings[choice.IntN(len(m.holdings))], false)
-			case draw < 38:
+			case draw < 39:
 				m.end(m.holdings[0], true)
 				m.table.Release(m.holdings[0])
 				m.holdings = m.holdings[1:]
@@ -179,10 +193,10 @@ func TestLocksLastWhileAnIndexShrinks(t *testing.T) {
 	defer table.Close()
 	full := len(table.parts[0].index.pages)
 	last := table.Locking(all[:300])
-	table.LockAll(last, 0, make([]uint32, 300))
+	holdAll(table, last, make([]uint32, 300))
 	for first := 300; first < len(all); first += 100 {
 		h := table.Locking(all[first : first+100])
-		table.LockAll(h, 0, make([]uint32, 100))
+		holdAll(table, h, make([]uint32, 100))
 		table.KeepAll(h, 0, 100)
 		table.Release(h)
 	}
@@ -200,8 +214,8 @@ func TestNoFlippedBitFreesAHeldRecordUnnoticed(t *testing.T) {
 	table, all := randomTable(0, 700)
 	defer table.Close()
 	locking, staging := table.Locking(all[:20]), table.Staging(crowded(40))
-	table.LockAll(locking, 0, make([]uint32, 20))
-	table.StageAll(staging, 0, 40)
+	holdAll(table, locking, make([]uint32, 20))
+	holdAll(table, staging, nil)
 	held := append(append([]record{}, locking.records...), staging.records...)
 	for name, memory := range map[string][]byte{
 		"the index":        unsafe.Slice((*byte)(table.pool.at(table.parts[0].index.pages[0])), pageBytes),
@@ -225,7 +239,7 @@ func TestAFlippedPlaceChangesNoOtherEntry(t *testing.T) {
 	for bit := range 64 {
 		table, all := randomTable(1, 1400)
 		h := table.Locking(all)
-		table.LockAll(h, 0, make([]uint32, len(all)))
+		holdAll(table, h, make([]uint32, len(all)))
 		h.places[0] ^= 1 << bit
 		table.KeepAll(h, 0, 1)
 		if !table.Damaged() || table.parts[0].locks+table.parts[1].locks != uint32(len(all)) {

@@ -3,7 +3,6 @@ package coinset
 import (
 	"encoding/binary"
 
-	"kestrel.example/kestrel/internal/base/hot"
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -44,26 +43,18 @@ func (s *Set) Stage(h *Holding, i int) bool {
 }
 
 // HoldAll locks all the inputs that it can, and stages all the outputs, in no set order. It returns the others.
-//
-// It takes the two columns by turns, so that outputs fill the gaps that inputs have just left.
 func (s *Set) HoldAll(locking, staging *Holding) (failed []*protocol.Hash) {
-	inputs, outputs := len(locking.Records()), len(staging.Records())
-	for from := 0; from < max(inputs, outputs); from += hot.Stride {
-		if from < inputs {
-			failed = s.lockAll(failed, locking, from, min(from+hot.Stride, inputs))
-		}
-		if from < outputs {
-			failed = s.stageAll(failed, staging, from, min(from+hot.Stride, outputs))
-		}
-	}
+	s.coins.HoldAll(locking, staging,
+		func(from int, positions []uint32) {
+			failed = s.journalLocks(failed, locking.Records()[from:], positions)
+		},
+		func(from, to int) { failed = s.journalStaged(failed, staging, from, to) })
 	return failed
 }
 
-func (s *Set) lockAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
-	var positions [hot.Stride]uint32
-	s.coins.LockAll(h, from, positions[:to-from])
-	hashes, room, before := h.Records()[from:to], s.journal.extend((to-from)*binary.MaxVarintLen64), len(failed)
-	for i, position := range positions[:len(hashes)] {
+func (s *Set) journalLocks(failed []*protocol.Hash, hashes []protocol.Hash, positions []uint32) []*protocol.Hash {
+	hashes, room, before := hashes[:len(positions)], s.journal.extend(len(positions)*binary.MaxVarintLen64), len(failed)
+	for i, position := range positions {
 		if position == table.Absent {
 			failed = append(failed, &hashes[i])
 		} else {
@@ -75,8 +66,7 @@ func (s *Set) lockAll(failed []*protocol.Hash, h *Holding, from, to int) []*prot
 	return failed
 }
 
-func (s *Set) stageAll(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
-	s.coins.StageAll(h, from, to)
+func (s *Set) journalStaged(failed []*protocol.Hash, h *Holding, from, to int) []*protocol.Hash {
 	hashes, room, before := h.Records()[from:to], s.journal.extend((to-from)*(1+hashBytes)), len(failed)
 	for i := range hashes {
 		if h.Holds(from + i) {
