@@ -163,10 +163,7 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 		hot.Fetch(addresses[:2*len(searches)])
 		for i := range searches {
 			p := searches[i].part
-			addresses[2*i+1] = unsafe.Pointer(&p.holes[p.gaps%maxHoles])
-			if n := p.index.home(searches[i].key) / pageBuckets; int(n) < len(p.index.pages) {
-				addresses[2*i] = unsafe.Pointer(&p.index.pages[n])
-			}
+			addresses[2*i], addresses[2*i+1] = pageEntry(p.index.pages, p.index.home(searches[i].key)/pageBuckets), unsafe.Pointer(&p.holes[p.gaps%maxHoles])
 		}
 		hot.Fetch(addresses[:2*len(searches)])
 	}
@@ -180,6 +177,14 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 	}
 	fetchBuckets(searches)
 	return searches
+}
+
+// pageEntry returns the address at which a list has its nth page, to be fetched. If it is shorter, any sound address will do.
+func pageEntry(pages []pageID, n uint32) unsafe.Pointer {
+	if int(n) < len(pages) {
+		return unsafe.Pointer(&pages[n])
+	}
+	return unsafe.Pointer(&noEntry)
 }
 
 // listsAreCached reports whether the parts and their lists of pages are so few that fetching them would only cost time.
@@ -227,6 +232,12 @@ func (t *Table[R]) fetchRoom(next *stride, searches []search) {
 // fetchRecords takes the last two links. A search's record is nil if its position has no page.
 func (t *Table[R]) fetchRecords(next *stride, searches []search) {
 	addresses, pool, n := &next.addresses, t.pool, 0
+	if !t.pool.onHeap() {
+		for i := range searches {
+			addresses[i] = pageEntry(searches[i].part.records, searches[i].position/t.pageRecords())
+		}
+		hot.Fetch(addresses[:len(searches)])
+	}
 	for i := range searches {
 		s, record := &searches[i], unsafe.Pointer(nil)
 		if pages, page := s.part.records, s.position/t.pageRecords(); int(page) < len(pages) {

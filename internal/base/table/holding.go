@@ -207,7 +207,16 @@ var noEntry entry
 func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, places []place) (entries []unsafe.Pointer) {
 	parts, pool := t.parts, t.pool
 	places = places[:min(hot.Stride, len(places))]
-	entries = room[:len(places)]
+	if entries = room[:len(places)]; !t.listsAreCached() {
+		for i, at := range places {
+			entries[i] = unsafe.Pointer(&parts[at.part()&(len(parts)-1)])
+		}
+		hot.Fetch(entries)
+		for i, at := range places {
+			entries[i] = pageEntry(parts[at.part()&(len(parts)-1)].index.pages, at.bucket()/pageBuckets)
+		}
+		hot.Fetch(entries)
+	}
 	for i, at := range places {
 		e := unsafe.Pointer(&noEntry)
 		if at != 0 && bits.OnesCount64(uint64(at))&1 == 0 {
