@@ -43,6 +43,8 @@ func (s *search) placeOf(slot uint32) place {
 
 func checkOf(key uint64) place { return place(key) << checkShift & checkMask }
 
+func (at place) even() bool { return bits.OnesCount64(uint64(at))&1 == 0 }
+
 func (at place) part() int { return int(uint16(at >> partShift)) }
 
 func (at place) bucket() uint32 { return uint32(at) / bucketWords }
@@ -97,7 +99,7 @@ func (t *Table[R]) locks(number uint32, at place, r *R) bool {
 
 // intact reports whether a held record and its place still agree.
 func (h *Holding[R]) intact(i int) bool {
-	return bits.OnesCount64(uint64(h.places[i]))&1 == 0 && h.places[i]&checkMask == checkOf(Key(&h.records[i]))
+	return h.places[i].even() && h.places[i]&checkMask == checkOf(Key(&h.records[i]))
 }
 
 // Lock takes a holding's ith record out of the table, and returns the position that it had. It returns [Absent] if that is not there, or is held.
@@ -169,7 +171,8 @@ func (t *Table[R]) reindexHoldings(p *part) {
 	var all []held
 	for _, h := range t.holdings {
 		for i, at := range h.places {
-			if at.part() == int(p.number) && at != 0 {
+			// A flipped bit could make a place seem to be in another part.
+			if t.expect(at.even()); at.part() == int(p.number) && at != 0 {
 				if t.expect(h.intact(i)) {
 					all = append(all, held{h, i})
 				}
@@ -219,7 +222,7 @@ func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, places []place) 
 	}
 	for i, at := range places {
 		e := unsafe.Pointer(&noEntry)
-		if at != 0 && bits.OnesCount64(uint64(at))&1 == 0 {
+		if at != 0 && at.even() {
 			e = unsafe.Add(pool.at(parts[at.part()].index.pages[at.bucket()/pageBuckets]), uintptr(at)*unsafe.Sizeof(noEntry)%pageBytes)
 		}
 		entries[i] = e
