@@ -22,7 +22,6 @@ type (
 	queue         = window.Queue[*request]
 	queuedPayment = window.Payment[*request]
 	flight        = window.Flight
-	queueVerdict  = window.Verdict
 )
 
 func newQueue(c *common) *queue {
@@ -31,12 +30,9 @@ func newQueue(c *common) *queue {
 }
 
 func (in *intake) noteConditions(clock statemachine.Clock) {
-	in.crowded = clock.Crowded
+	in.crowded, in.idleTrip = clock.Crowded, clock.IdleTrip
 	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
-
-// noteArrival counts every copy of a payment, whether or not it joins the queue.
-func (in *intake) noteArrival(m *protocol.Submit) { in.queue.Received(m.Bytes()) }
 
 // load returns what the next attempt counts for in the windows. A retry's hashes go into the log as well as to the shards.
 func (req *request) load() int {
@@ -58,16 +54,16 @@ const spendSlots = 1 << 12
 
 // enqueue queues new payments that have waited since the given time. While there is a backlog, one that wants the
 // same first coin as a recent one counts as younger by [Limits.StallAfter]. It could only be voted busy, and a flood of such would delay all others.
-func (in *intake) enqueue(since time.Duration, fresh []queuedPayment) {
+func (in *intake) enqueue(w waiter, since time.Duration, fresh []queuedPayment) {
 	if !in.queue.Holding() {
-		in.queue.Add(since, fresh)
+		in.queue.AddFrom(int(w), since, fresh)
 		return
 	}
 	if in.spends == nil {
 		in.spends = make([]spend, spendSlots)
 	}
 	var rivals []queuedPayment
-	in.queue.Add(since, slices.DeleteFunc(fresh, func(p queuedPayment) bool {
+	in.queue.AddFrom(int(w), since, slices.DeleteFunc(fresh, func(p queuedPayment) bool {
 		next := spend{binary.LittleEndian.Uint64(p.Item.swap.Inputs[0][8:]), binary.LittleEndian.Uint64(p.Item.swap.Tag[8:])}
 		last := &in.spends[next.coin%spendSlots]
 		if last.coin != next.coin || last.tag == next.tag {
@@ -110,6 +106,7 @@ func (rn *runner) takeDue() [2][]*request {
 		}
 		return req.retries > 0
 	})
+	rn.intake.grantCredit()
 	slices.SortFunc(retries, func(a, b *request) int { return a.rank.Compare(b.rank) })
 	return [2][]*request{retries, first}
 }
@@ -170,9 +167,6 @@ func (rn *runner) voted(p *participant) {
 	rn.intake.queue.Land(rn.now, p.flight.Get(), rn.links.byShard[p.shard].queued)
 }
 
-// relinked notes that the way to a shard's leader has changed.
-func (rn *runner) relinked(shard uint16) { rn.intake.queue.Forgive(rn.now, window.Shard(shard)) }
-
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 
 // hasBacklog reports whether payments are waiting for the windows, or for the processor.
@@ -190,7 +184,7 @@ func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded)
 func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 	wait, on := in.queue.Wait(in.now)
 	m = protocol.Answers{Backlog: in.queue.Backlog(in.now), Full: in.shardsOn(on)}
-	if in.overload.Overloaded(in.now, wait, in.queue.Bytes()) {
+	if wait > timing.Failover { // only validators of an earlier release, which take no credit, let it grow so long
 		m.Wait = wait
 	}
 	if on&window.Log != 0 {
@@ -200,12 +194,6 @@ func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 		m.Backlog = max(m.Backlog, in.latestAge+min(line, timing.GiveUp))
 	}
 	return m, wait > timing.Repeat
-}
-
-// shortfall reports whether the group has fallen far short of its rating, and which shards held it back.
-func (in *intake) shortfall() (shards protocol.ShardSet, fellShort bool) {
-	short := in.queue.Short()
-	return in.shardsOn(short), short != 0
 }
 
 func (in *intake) shardsOn(paths window.Paths) (shards protocol.ShardSet) {

@@ -14,12 +14,4 @@ func TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds(t *testing.T) {
 	requireBounds(t, fault.RobbedTwoSites, 3)
 }
 
-func TestAnOverloadedClusterSettlesWhatItsLinksCarry(t *testing.T) {
-	requireBounds(t, fault.Overload, 1)
-}
-
-func TestAClusterWithHalfItsCoresSettlesWhatTheyCarry(t *testing.T) {
-	requireBounds(t, fault.HalfCores, 2)
-}
-
 func TestAProviderThatFloodsDelaysNoOther(t *testing.T) { requireBounds(t, fault.Flood, 2) }

@@ -33,3 +33,11 @@ func TestScarcityCostsNoRightAnswer(t *testing.T) {
 func TestARobbedLeaderDelaysNoPaymentForLong(t *testing.T) { requireBounds(t, fault.Robbed, 3) }
 
 func TestRobbedMachinesDelayNoPaymentForLong(t *testing.T) { requireBounds(t, fault.RobbedSome, 3) }
+
+func TestAnOverloadedClusterSettlesWhatItsLinksCarry(t *testing.T) {
+	requireBounds(t, fault.Overload, 1)
+}
+
+func TestAClusterWithHalfItsCoresSettlesWhatTheyCarry(t *testing.T) {
+	requireBounds(t, fault.HalfCores, 2)
+}

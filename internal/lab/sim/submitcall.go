@@ -115,12 +115,12 @@ func (c *submitCall) read() {
 			c.readQuestions(batch)
 			continue
 		}
-		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs)}
+		r := &request{call: c, first: c.received, payments: batch.Payments, ageMS: batch.AgeMs}
 		for _, raw := range batch.Payments {
 			r.swaps = append(r.swaps, c.client.swaps[&raw[0]])
 		}
 		c.received += uint64(len(r.swaps))
-		c.outbox.NoteReceived(c.received, r.age > 0)
+		c.outbox.NoteReceived(c.received, r.ageMS > 0)
 		g.queue.Admit(c.flow, r, len(r.swaps), now)
 		g.queue.ChargeTraffic(c.account, intake.MessagePrice(len(r.swaps))+float64(sizeOf(batch))*intake.BytePrice, now)
 	}
@@ -156,6 +156,7 @@ func (c *submitCall) respond() {
 	c.outbox.DrainTo(response)
 	response.BatchClosesInUs = uint32(c.gateway.queue.UntilClose(c.gateway.cluster.wall()).Microseconds())
 	response.TakesRefs = c.gateway.cluster.plan.twoSites
+	response.Credit = c.gateway.queue.CreditOf(c.flow, c.gateway.cluster.wall())
 	c.respondedAt = c.client.world.Now()
 	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {
@@ -171,8 +172,11 @@ type request struct {
 	first    uint64 // the number of its first payment
 	payments [][]byte
 	swaps    []*protocol.Swap
-	age      time.Duration
+	ageMS    uint32
 }
+
+// ClaimedAge implements [intake.Aged].
+func (r *request) ClaimedAge() time.Duration { return time.Duration(r.ageMS) * time.Millisecond }
 
 // ItemBytes implements [intake.Request].
 func (r *request) ItemBytes(i int) int {

@@ -33,7 +33,7 @@ type gain struct {
 func (s *verdict) observeSelf() {
 	v, last := s.view, &s.lastLeader
 	leader := &v.Peers[last.leader]
-	if v.Own.Loading && v.Full || v.Own.Fetching || v.Own.Acked > s.gain.acked && v.Own.Acked < leader.Commit.Index {
+	if v.Own.Loading && v.Full || v.Own.Fetching || v.Own.Acked > s.gain.acked && v.Own.Acked < max(leader.Commit.Index, leader.PushBase.Index) { // the second may end an uncommitted log that it inherited
 		s.gain.at = v.Now
 	}
 	s.gain.acked = v.Own.Acked
