@@ -1,6 +1,6 @@
 # Applying a batch as columns
 
-2027-01-08, from f5adb9c4 to ecaa4012. Current. It amends [the coin table](table-layout.md), and changes no stored format.
+2027-01-08, from f5adb9c4 to ecaa4012. Current for coordinators; for shards, [replaced](locks-in-the-index.md). It amends [the coin table](table-layout.md), and changes no stored format.
 
 **Problem.** Over their five replicas, shards spent 6.6 µs applying a payment and coordinators 3.3. The hardware's limits are 1.2 and 0.35, and we aimed at 3 and 1.2.
 **Both aims are missed.** The rows are now 4.9 and 2.1.

@@ -1,6 +1,6 @@
 # The layout of the coin table
 
-2027-01-04, from 062a910 to ce3d5ed. Current, but for [how searches wait for memory](columns.md).
+2027-01-04, from 062a910 to ce3d5ed. Current, but for [how searches wait for memory](columns.md) and [the index](locks-in-the-index.md).
 
 **Problem.** A replica may spend 42 resident bytes a coin, of which the hash is 32. The rest of the process needs about
 200 MB, or 4 bytes a coin at 50 million, so the table has 36.5 to 38. It must grow with no pause and no second copy,

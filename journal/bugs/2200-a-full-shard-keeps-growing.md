@@ -19,8 +19,8 @@ Those payments too are refused if they add coins to a full shard. Merges are sti
 Merges and payments of one coin into one could still carry coins into a full shard, if they were most of the traffic or a payer aimed them. No rule about one payment's shape can stop that, since the payer splits its coins elsewhere first.
 So a full shard keeps 16 MiB for them, which is about 440,000 coins. Once that is used up its replies say `Overfull`, and the coordinators refuse every payment that would leave it more coins. A merge that leaves it no more is always taken.
 
-That narrows SE10 in this one case. The other choice was that all five replicas run out of memory, which takes no merge at all. No entry does anything new: the leader refuses before it logs. An older coordinator skips the flag, and refuses as before.
-`TestNoPayerGrowsAFullShardBySplittingElsewhere` fails without the fix. It was not tried on real processes.
+That narrows SE10 in this one case. It includes one coin into one, so a wallet's mark that would cross into that shard is refused too. The other choice was that all five replicas run out of memory, which takes no merge at all. No entry does anything new: the leader refuses before it logs. An older coordinator skips the flag, and refuses as before.
+`TestNoPayerGrowsAFullShardBySplittingElsewhere` fails without the fix. It sets the allowance to one byte. The default was not tried, nor were real processes.
 
 The first attempt refused one coin into one as well. It was dropped on reading that a wallet's marks have that shape, so a full shard would stop wallets that only want to merge. Merges must be taken (SE10).
 
