@@ -71,7 +71,7 @@ func (s *Set) journalStaged(failed []*protocol.Hash, h *Holding, from, to int) [
 	for i := range hashes {
 		if h.Holds(from + i) {
 			hash := hashes[i] // or the copy would be a call, in case the two overlap
-			room[0], *(*protocol.Hash)(room[1:]) = 1<<kindBits|kindAdd, hash
+			room[0], *(*protocol.Hash)(room[1:]) = 1<<kindBits+kindAdd, hash
 			room = room[1+hashBytes:]
 		} else {
 			failed = append(failed, &hashes[i])
