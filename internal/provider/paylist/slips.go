@@ -76,6 +76,12 @@ func (l layout) mayBeSplit(r row, cell int) bool {
 	return strings.Contains(withoutBlanks(r.text), withoutBlanks(start+","+rest))
 }
 
+// isSpacedLikeText reports whether the delimiter after a cell has a space after it, as in "May, 2027", though the one after the address has none.
+func (l layout) isSpacedLikeText(r row, cell int) bool {
+	spaced := l.delimiter + " "
+	return r.cell(cell) != "" && strings.Contains(r.text, r.cell(cell)+spaced+r.cell(cell+1)) && !strings.Contains(r.text, r.cell(l.address)+spaced)
+}
+
 func withoutBlanks(text string) string { return strings.Join(strings.FieldsFunc(text, isBlank), "") }
 
 func errTwoReadings(what, one, other string) error {
@@ -97,7 +103,7 @@ func (l layout) checkDelimiters(r row, s shape) error {
 		pushed = max(overOthers, overHeadings)
 	}
 	for cell := l.address + 1; cell < l.amount; cell++ {
-		if l.mayBeSplit(r, cell) {
+		if l.mayBeSplit(r, cell) || l.isSpacedLikeText(r, cell) {
 			splits++
 		}
 	}

@@ -132,3 +132,23 @@ func TestAmountsThatAreSplitInEveryLineAreRefused(t *testing.T) {
 		"address,gross,amount,note\nANN,1,500,9500\nBOB,2,400,1800\n": "its amount may be",
 	})
 }
+
+// Every line is full, and none is longer than another, so only the space shows that the delimiter is text.
+func TestADelimiterWithASpaceAfterItPushesNoAmountAlong(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,reference,amount,note\nANN,May, 2027,5000\nBOB,May, 2027,7000\n":       `line 2: its amount may be "2027" or "5000"`,
+		"address,reference,amount,note\nANN,May,500,\nBOB,May, 2027,7000\n":             `line 3: its amount may be "2027" or "7000"`,
+		"address, reference, amount, note\nANN,May, 2027,5000\n":                        "line 2: its amount may be",
+		"address,name,id,amount,note\nANN,Lee, Ann,1017,5000\nBOB,Roy, Bob,1018,7000\n": `line 2: its amount may be "1017" or "5000"`,
+		"address;name;id;amount;note\nANN;Ann; Jr;17;500\n":                             `line 2: its amount may be "17" or "500"`,
+	})
+	for _, text := range []string{
+		"address, name, amount, reference\nANN, Ann, 500, 1042\nBOB, Bob, 7, 1043\n",
+		"address,name,amount,reference\nANN,\"Lee, Ann\",500,1042\nBOB,\"Roy, Bob\",7,1043\n",
+		"address,name,amount,reference\nANN,Ann, 500,May\nBOB,Bob, 7,May\n",
+	} {
+		if list, err := Parse(named.Replace(text), Format{}, money.Owner{}); err != nil || list.Total != 507 {
+			t.Errorf("%q pays %d: %v", text, list.Total, err)
+		}
+	}
+}
