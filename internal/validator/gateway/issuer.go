@@ -95,8 +95,14 @@ type knownLineage struct {
 	lineage    *money.Lineage
 	text       string
 	mapVersion uint64
-	complete   bool // since that version, every coordinator has answered
+	complete   *expectation // the last under which every coordinator has answered
 	until      time.Time
+}
+
+// An expectation lasts until the operator next names an issuer. Meanwhile only that one can join the lineage.
+type expectation struct {
+	issuer money.Owner
+	since  uint64 // a version of the map; if that does not date its issuer, each version counts as a new expectation
 }
 
 func (s providerService) Lineage(ctx context.Context, r *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
@@ -104,12 +110,15 @@ func (s providerService) Lineage(ctx context.Context, r *connect.Request[api.Lin
 	known.mu.Lock()
 	defer known.mu.Unlock()
 	m := s.config.Cluster.Map()
+	expected := expectation{m.Topology.Issuer, cmp.Or(m.Topology.IssuerDate.Version, m.Version)}
 	if m.Version != known.mapVersion || time.Now().After(known.until) {
 		all, whole, err := s.pollAuthorities(context.WithoutCancel(ctx))
 		if err != nil {
 			return nil, err
 		}
-		known.complete = whole || known.complete && m.Version == known.mapVersion
+		if whole {
+			known.complete = &expected
+		}
 		slices.SortFunc(all, func(a, b money.Authority) int { return cmp.Compare(b.Lineage.Len(), a.Lineage.Len()) })
 		for _, a := range all {
 			if a.Lineage.Len() > known.lineage.Len() && a.Lineage.Verify(s.network, s.issuer) == nil {
@@ -121,7 +130,7 @@ func (s providerService) Lineage(ctx context.Context, r *connect.Request[api.Lin
 			known.until = time.Now().Add(timing.GiveUp)
 		}
 	}
-	if !known.complete && !known.lineage.LeadsTo(m.Topology.Issuer) { // a wallet would take a part of it for the whole
+	if (known.complete == nil || *known.complete != expected) && !known.lineage.LeadsTo(m.Topology.Issuer) { // a wallet would take a part of it for the whole
 		return nil, refusal(connect.CodeUnavailable, "too few of the coordinators' replicas have answered: try again")
 	}
 	response := new(api.LineageResponse)

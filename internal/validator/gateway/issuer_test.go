@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/money"
@@ -87,5 +88,38 @@ func TestALineageThatTheCoordinatorsHaveNotToldIsNotCalledEmpty(t *testing.T) {
 	r.config.Replicas = new(silentReplicas)
 	if response, err := r.provider().Lineage(t.Context(), connect.NewRequest(new(api.LineageRequest))); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("got %v, %v", response, err)
+	}
+}
+
+// fadingReplicas answer polls until they are away.
+type fadingReplicas struct {
+	issuersReplicas
+	away atomic.Bool
+}
+
+func (r *fadingReplicas) Poll(group uint16, question protocol.Polled, heard func(protocol.Node, protocol.Polled)) func() {
+	if r.away.Load() {
+		return func() {}
+	}
+	return r.issuersReplicas.Poll(group, question, heard)
+}
+
+// The repair of a coordinator changes the map, and every wallet that starts meanwhile needs the lineage.
+func TestOnlyANewExpectedIssuerMakesAValidatorDoubtItsLineage(t *testing.T) {
+	r, replicas := newRig(t).at(release.Guards), new(fadingReplicas)
+	r.config.Replicas = replicas
+	askAfter := func(change func(*clustermap.Map)) error {
+		r.changeMap(func(m *clustermap.Map) error { change(m); return nil })
+		_, err := r.provider().Lineage(t.Context(), connect.NewRequest(new(api.LineageRequest)))
+		return err
+	}
+	expect := func(m *clustermap.Map) { m.Topology.Issuer, m.Topology.IssuerDate.Version = payer.Owner(), m.Version }
+	must(0, askAfter(expect))
+	replicas.away.Store(true)
+	if err := askAfter(func(*clustermap.Map) {}); err != nil {
+		t.Errorf("after a change that left the issuer alone: %v", err)
+	}
+	if err := askAfter(expect); connect.CodeOf(err) != connect.CodeUnavailable { // another may have been the issuer in between
+		t.Errorf("once the issuer was expected afresh: %v", err)
 	}
 }
