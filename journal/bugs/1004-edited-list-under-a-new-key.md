@@ -48,3 +48,8 @@ It costs one more commit for each list. A copy of a list whose success the walle
 A list that an earlier release began is compared by its lines, and only while some are unpaid, since the store does not say what its payer was told.
 
 The tests are `TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain`, `TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey` and `TestAnUnfinishedListIsKnownThoughEveryLineIsEditedUntilItIsGivenUpByItsKey`.
+
+## Attack on the cure
+
+The tests fail on the old code. A second reader found no way past the rule while a list is unfinished. The list is finished just before its reply is sent, so a lost reply, or a file of outcomes that cannot be written, leaves a copy free to pay under a new key.
+Only the payer's next call could show that it has heard, and that call is the same as next month's. The known issues list it.

@@ -39,3 +39,8 @@ Hosts with no `/proc` still go by their clocks. We could not run one.
 `TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice` stands in for such a host.
 
 A store from before there were marks still looks back only to a day before its last line. The full look would hold up every such wallet at its upgrade.
+
+## Attack on the cure
+
+The test fails on the old code. A second reader saw no flaw in the cure.
+An old copy of a store from before marks can still miss them, if its last line was written under a clock that was over a day fast. The known issues list that.

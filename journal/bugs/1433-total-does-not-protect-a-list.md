@@ -34,3 +34,7 @@ Under other headings, a split total passes only if the parts before the commas a
 ## The cure
 
 2027-01-10. Such lines are now [refused by themselves](831-comma-splits-an-amount.md#the-cure), and the same rule applies to the total's row under any heading. The list of headings of text is deleted.
+
+## Attack on the cure
+
+The test fails on the old code. A second reader saw no flaw.

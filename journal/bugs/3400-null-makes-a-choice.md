@@ -20,3 +20,7 @@ In those fields, absence is refused anyway, is the cautious reading, or shows in
 ## Cost
 
 A program that writes `null` for every unset flag must leave it out.
+
+## Attack
+
+A second reader went through every field of every request, and found no other whose absence moves money. The first test fails on the old code.

@@ -13,3 +13,7 @@ The journal calls `durable.SyncDir`, which knows of Windows, and writes nothing 
 ## Test
 
 `TestNoLineCountsAsKeptUntilItsFilesNameIsDurable`.
+
+## Attack
+
+A second reader put the dropped error back, and the test failed. No flaw was seen.

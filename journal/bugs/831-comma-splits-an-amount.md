@@ -37,3 +37,9 @@ So is one in which a split number before the amount could have pushed it along. 
 A sound list with commas, whole amounts and short numbers just after them must have its columns moved, its amounts quoted, or semicolons. Its lines are then the same, so an unfinished one can be finished.
 Text with a comma just before the amount, as in `May, 2027,500`, is still found only if it makes its line longer than another or than the headings. To refuse the rest would refuse every list with a name, an amount and a numbered reference.
 The test is `TestAmountsThatAreSplitInEveryLineAreRefused`.
+
+## Attack on the cure
+
+The tests fail on the old code. A second reader then had `May, 2027,5000` pay 2027, and `Lee, Ann,1017,5000` pay the id, in lists whose lines were all full.
+Such a comma has a space after it, where the delimiter after the address has none. That now counts as a split (`TestADelimiterWithASpaceAfterItPushesNoAmountAlong`).
+It is still missed if the writer puts a space after every delimiter, or after none, since a sound list then has the same bytes. The known issues list that.

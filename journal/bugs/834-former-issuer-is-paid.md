@@ -45,3 +45,11 @@ A cluster that has never expected another issuer pays nothing for this. Otherwis
 A running client goes on paying during its one call after a new issuer is expected, since it knows of all issuers but the last minute's.
 
 The tests are `TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage`, `TestTheLineageIsUnknownUntilASiteHasToldItSinceTheIssuerWasExpected` and `TestALineageThatTheCoordinatorsHaveNotToldIsNotCalledEmpty`.
+
+## Attack on the cure
+
+The tests fail on the old code. A second reader then ran it on real processes, between `issuer expect` and the succession. With two sites lost, a new wallet paid.
+With the coordinator short of a majority it saved its payment as before, until the validators were restarted. It then said to try again, and went on once the majority was back.
+
+Any change of the map had the effect of that restart, and a repair changes the map. So one coordinator's loss stopped every payment of each wallet that started, and not just its share. Only a newly expected issuer now does
+(`TestOnlyANewExpectedIssuerMakesAValidatorDoubtItsLineage`). Other clients can still pay any address, which is back in the known issues.

@@ -46,3 +46,7 @@ All three releases send `application/proto`, connect-go's `User-Agent`, and `Acc
 
 Other generated clients must be generated afresh, and `api.Coin` has pointers for the two fields. A program that imitates the Go client's headers is not protected, and nor is one that asks a validator of an earlier release.
 The tests are `TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` and `TestOnlyTheGoClientMayLeaveOutACoinsZeroes`. Those of `internal/lab/released` run the released programs themselves.
+
+## Attack on the cure
+
+The tests fail with the refusal taken out. A second reader looked for callers that it breaks: `independent` sends both fields, the examples do not call `Coins`, and the rest use `api.NewCoin`.

@@ -64,3 +64,8 @@ It can still dial and ask questions, and send what it keeps itself, so wallets a
 The tests are `TestAConfirmationIsClaimedThoughTheDefaultJournalFailed`, `TestADefaultJournalThatFailsStopsOnlyItsOwnPaymentsAndOnlyUntilItIsMended` and `TestAProgramWithNoHomeSendsOnlyWhatIsKept`.
 
 The default journal is still bounded, and its claims then say which time they lack. A client cannot tell that its home will be thrown away with its container. Both leave a provider that gives too few claims.
+
+## Attack on the cure
+
+The three tests fail on the old code. A second reader found no command, service file or example that sends without a home: the wallet says that it keeps every payment and mark.
+The bound and the container are back in the known issues, since they still lose claims.
