@@ -100,3 +100,34 @@ A stale store converts when it is accepted. A store with no mirror stays unfence
 - After `accept`, a forgotten key pays again if its caller dates it afresh ([1011](bugs/1011-key-dated-afresh.md)). Only a log that is not lost prevents that.
 - Two copies of one running machine, with the same random bytes and the same calls, make the same turns. They send the same payments, but each reports the sale.
 - Reads with no cluster show whatever the copy has.
+
+## A second reader's attack
+
+2027-01-10. By argument alone. The core holds: with honest answers and no restore, we found no two copies that both win. Histories 1 to 5 need a change to the design. T4 is turn 4, and so on.
+
+1. **One stolen validator, and no twin, makes a bank stale.** It answers `Advance` to T5 with "won", and drops it. The store now sends `from` = {T5}. Honest sites answer T4, which is not in `from` and never will be, so the store stops. An old copy at T4 can win, and pay T5's keys again.
+   Keep in `from` everything since the last turn that *two* sites have named. To act on one site's word still breaks invariant 1, for as long as the second takes. The payment waits for two sites anyway, so ask two at once.
+2. **A repeat moves the turn back.** T5 and T6 are saved, and T6 wins. T5's answer was lost, so it is sent again with `from` as defined: "those that it has saved since", which has T6. The turn is now T5, and a copy from before T6 wins.
+   The shard must demand that the number rises.
+3. **A replay undoes the rule for restores.** The store is at T9, and a restore brings back T3, flagged. The signed `Advance({T3}, T4)` arrives again, from a validator that kept it or a copy that repeats it. That clears the flag. The latest store is then stale, and a copy at T4 wins.
+   Sign the network, an expiry and the count of restores. Only an advance that names the present count may clear a flag.
+4. **`accept` cannot displace a busy twin.** It reads the turn, commits and advances, which takes over 100 ms, while the twin advances every 20. It loses each time. It needs an advance that holds from any turn, is good once, and takes the number after the *shard's*.
+   With its own next number, a copy that is accepted at T5 over T900 would lose to the deposed one in a restore, which keeps the highest. Its doubts must reach to the moment when it wins, and not to its commit.
+5. **A receipt's first commit does not decide the sale.** Anybody who can post a receipt for a coin that does not exist binds the request until the look-up ends. The true receipt, arriving then, is a second payment, and so a refund that is owed.
+   And "if it exists" depends on the time. A receipt is shown before its payment settles, the turn is won, the coin is absent, the till is told "false", and the row's removal needs no turn. A copy that holds the row wins later, finds the coin, and calls that key sold.
+   A second receipt must wait for the first's verdict, and an inherited row must be doubtful, and never a repeat. Each false receipt also costs two commits and a turn.
+6. **Invariant 5 says too much.** A deposed copy may hold won turns on which it has not acted. Paused there, it sends those payments and reports those sales after `accept`. That is safe only because the accepted store doubts every earlier key and receipt, so a test must pause it just there.
+7. **"Act" must mean that bytes leave the store by any way:** a payment that goes to a device for signing, an issuer's order, a reservation's token, and `Claims`. A store that lost its turn holds a second payment for a key, and must not claim it in a restore.
+   A request needs no turn, so a store that is put back can forget one that it has handed out, win, and make that reference again with another amount. It is never told.
+
+**The sum misses.** [Measured](where-the-time-goes.md), the wires to a leader and its majority take 85 ms, and its witness 20 more. So a turn takes 105 ms before any queue, where the sum has 90, and a store's turn is at one leader, however far.
+
+| | ms |
+|---|---|
+| the sum above | 470 |
+| two turns at 105 | + 30 |
+| under load, each of those commits waits half of the 20 ms for its turn, and then for the commit that saves it | + 40 |
+| under load, each of five commits waits for half of the one before | + 25 |
+| | **565** |
+
+That has the database's standby in the same data centre. With it at another site, each of seven commits takes a round trip more. So the payer's turn, or one of the commits, must go from the start. A quiet store may just meet the target.
