@@ -146,7 +146,7 @@ func TestEveryFileOfADatabaseHasEveryCommitWhenItTakesOver(t *testing.T) {
 		writer = standby
 		f.compare(writer)
 	}
-	g.Primary.Await(`SELECT count(DISTINCT snapshot) = 1 FROM kestrel_snapshot_pieces`)
+	g.Primary.Await(`SELECT count(DISTINCT snapshot) = 1 AND count(*) > 1 FROM kestrel_snapshot_pieces`)
 	g.Primary.Await(`SELECT count(*) = 0 FROM (SELECT sealed FROM kestrel_records UNION ALL SELECT sealed FROM kestrel_snapshot_pieces) AS s WHERE position('secret' IN sealed) > 0`)
 	writer.Close()
 
@@ -230,10 +230,13 @@ func TestARefillNeitherDropsWhatTheOldDatabaseHasNorLeavesItInUse(t *testing.T) 
 	must(0, f.onFiles("a").MoveToDatabase(t.Context(), f.database))
 	f.copy("a", "standby")
 	db := f.lead("a")
-	f.write(db, 1)
-	db.Close()
 	g.Primary.Exec(`CREATE DATABASE empty`)
 	empty := Database{g.Address() + " dbname=empty", true}
+	if err := f.open("standby").MoveToDatabase(t.Context(), empty); !errors.Is(err, pglog.ErrHasWriter) {
+		t.Fatalf("a refill beside a writer that lives gave %v", err)
+	}
+	f.write(db, 1)
+	db.Close()
 	if err := f.open("standby").MoveToDatabase(t.Context(), empty); err != errFileIsBehind {
 		t.Fatalf("a refill from a file that is behind gave %v", err)
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/wallet/internal/pglog"
 )
 
@@ -70,7 +72,7 @@ func (db *DB) MoveToDatabase(ctx context.Context, d Database) error {
 	})
 }
 
-// endOldLog keeps every file from going on with the database that a store is leaving, if that still answers. It fails if the log goes on from this file.
+// endOldLog keeps every file from going on with the database that a store is leaving, if that still answers. It fails if the log has a writer, or goes on from this file.
 func (db *DB) endOldLog(ctx context.Context) error {
 	if !db.HasDatabase() {
 		return nil
@@ -85,6 +87,14 @@ func (db *DB) endOldLog(ctx context.Context) error {
 	head, err := log.Head(asking)
 	if err != nil {
 		return ctx.Err()
+	}
+	for !head.IsFree && !head.WriterLives && sleep.For(ctx, followInterval) {
+		if head, err = log.Head(ctx); err != nil {
+			return err
+		}
+	}
+	if !head.IsFree {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w, in the old database: stop every instance first", pglog.ErrHasWriter))
 	}
 	at := db.state.Position
 	if m, err := db.openManifest(head.Manifest); err == nil && !at.Lineage.includes(m.At.Lineage) {
