@@ -37,7 +37,7 @@ func newTimeline(l *load) *timeline { return &timeline{run: l.run, load: l} }
 
 func (t *timeline) start() {
 	t.printf("%s\nWaits are in ms. Leaders are by group, coordinators first. Link and cpu are the busiest's, in percent.", t.run.result.Recovery.setting())
-	t.printf("  time    sent settled waiting    p50    p99 longest link cpu leaders")
+	t.printf("  time    sent settled waiting    p50    p99 longest link cpu of              leaders")
 	t.first = t.totals()
 	t.counted, t.latest.end, t.load.ended, t.load.longest = t.first, t.run.Now(), nil, 0
 	t.run.After(time.Second, t.endSecond)
@@ -96,15 +96,17 @@ func (t *timeline) endSecond() {
 	if t.run.Timeline == nil {
 		return
 	}
-	link, busy := 0, time.Duration(0)
+	link, busy, busiest := 0, time.Duration(0), ""
 	for site, uplink := range t.run.cluster.uplinks {
 		link = max(link, 100*(t.counted.siteBytes[site]-before.siteBytes[site])/uplink.BytesPerSecond)
 	}
 	for i := range before.busy {
-		busy = max(busy, t.counted.busy[i]-before.busy[i])
+		if took := t.counted.busy[i] - before.busy[i]; took > busy {
+			busy, busiest = took, t.run.cluster.nodes[i].String()
+		}
 	}
-	t.printf("%6.0f %7d %7d %7d %6d %6d %7d %4d %3d %s%s%s%s", now.Seconds(), t.counted.copies-before.copies, settled, l.waiting,
-		s.p50.Milliseconds(), s.p99.Milliseconds(), s.longest.Milliseconds(), link, 100*busy/time.Second, t.leaders(),
+	t.printf("%6.0f %7d %7d %7d %6d %6d %7d %4d %3d %-15s %s%s%s%s", now.Seconds(), t.counted.copies-before.copies, settled, l.waiting,
+		s.p50.Milliseconds(), s.p99.Milliseconds(), s.longest.Milliseconds(), link, 100*busy/time.Second, busiest, t.leaders(),
 		strings.Repeat(" elected", t.counted.elections-before.elections), strings.Repeat(" EVICTED", s.evictions), strings.Repeat(" STEPPED-DOWN", s.stepDowns))
 }
 
