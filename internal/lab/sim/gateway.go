@@ -1,9 +1,9 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
-	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/validator/dispatch"
@@ -74,7 +74,7 @@ func (g *gateway) admit(provider protocol.Site, serial string) (_ *intake.Accoun
 		}
 	}
 	if a.Account == nil {
-		a.Account, a.limit = intake.NewAccount(), -1
+		a.Account, a.limit = intake.NewAccountOf(providerAt(provider)), -1
 	}
 	if a.limit != limit {
 		a.limit = limit
@@ -113,6 +113,7 @@ func (g *gateway) work() {
 	for i := range part.Jobs {
 		g.screen(&part.Jobs[i])
 	}
+	g.queue.Passed(part.Payments - (len(g.batch) - before))
 	rate := g.cluster.plan.verifiedRate / float64(g.cluster.plan.layout.Validators*protocol.Sites)
 	g.verifying = true
 	g.after(times(time.Second, float64(len(g.batch)-before)/rate), func() {
@@ -136,12 +137,9 @@ func (g *gateway) screen(j *intake.Job) {
 	}
 	r := j.Request.(*request)
 	for i := j.From; i < j.To; i++ {
-		switch refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); {
-		case refusal != 0:
+		if refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); refusal != 0 {
 			r.Refuse(i, intake.Reasons[refusal])
-		case j.TurnsAway(g.dispatcher.Shed(r.swaps[i]), g.cluster.Rand.Float64):
-			r.Refuse(i, api.Reason_REASON_OVERLOADED)
-		default:
+		} else {
 			g.batch = append(g.batch, ticket{j, i})
 		}
 	}
@@ -156,13 +154,15 @@ func (g *gateway) submit() {
 		g.cluster.checks.of(t.request().payments[t.index]).verified++
 	}
 	g.batch = nil
-	age := func(t ticket) time.Duration { return t.request().age + g.cluster.wall().Sub(t.job.Arrived) }
+	age := func(t ticket) time.Duration { return t.job.Age(g.cluster.wall()) }
 	intake.ByAge(swaps, tickets, age, func(swaps []protocol.Swap, tickets []ticket, age time.Duration) {
 		payments := make([][]byte, len(tickets))
 		for i, t := range tickets {
 			payments[i] = t.request().payments[t.index]
 		}
+		pass := sync.OnceFunc(func() { g.queue.Passed(len(tickets)) }) // when they have their stamps, or never will
 		settled := func(i int, a protocol.Answer) {
+			pass()
 			t := tickets[i]
 			g.queue.Settled(t.job, t.index, swaps[i].Ref, a, g.cluster.wall)
 			t.request().answer(t.index, intake.Reasons[a])
@@ -173,6 +173,7 @@ func (g *gateway) submit() {
 		}
 		submit := func(reply func(int, protocol.Answer)) {
 			g.dispatcher.SubmitOld(swaps, age, reply, retried)
+			pass()
 		}
 		g.host.Do(func() { stamp(g.dispatcher, payments, swaps, settled, submit) })
 	})
