@@ -48,13 +48,14 @@ and clients took one site's word. A scarcity run (`sim/scarcity.go`) limits them
 |---|---|---|
 | a site's link | 215,000 | 1,224 Mbit/s, at the 720 bytes a payment that the leading site sent above |
 | the busiest replica of each role | 140,000 with half its time | a coordinator's leader took 0.7 of a core at the peak, not all of it in its loop |
-| a validator; a checker | 120,000; 70,000 | about twice what each must do with two sites lost |
+| a validator; a checker | 120,000; 70,000 | A validator keeps to one checker, and with two sites lost each pair must do 57,000. So the checker is one core without IFMA, and is the harshest of these figures. |
 
 The first two are measured by a rehearsal, so they stay true when the protocol's bytes change. So the simulator cannot show a gain in bytes or in CPU.
 Clients ask a second site, by the real `sender`, and send it a copy if that settles nothing. They keep each payment until it expires.
 
 - **A pause did not slow the work in hand.** One entry takes a leader 10 to 20 ms here, so much of a 20 ms stop cost nothing. `Host.Rob` adds the stop to it.
 - **Clients time validators as often as at the real peak,** which is a tenth of the shrunken load. That read as 1.13 stamps a payment in calm. Those payments are left out of the count.
+- **The first runs did not wait for the leaders to gather** after the cluster's start. So `robbed` could strike a site that did not lead, and a late return to the preferred site counted as three elections. Now the load begins once they have.
 - **The ordinary seeds do not draw these faults.** A new draw would change every seed, and with it those that catch the planted bugs. They already have `stutter` at every severity, and bursts.
 
 On the product of 1952eb96 every seed that we ran missed a bound (`kestrel-lab sim --fault scarcity --seeds 12 --seed 6`):

@@ -79,7 +79,11 @@ func Cases() (cases []Case) {
 	addFaults("conflict", "conflict+", fault.OnOneMachine, func(t *Trial) { t.Phases[0].Workload = "conflict" }, twoSeconds)
 
 	for _, change := range Changes {
-		add("change", change, faultSeconds, func(t *Trial) { t.Change = change }, twoSeconds)
+		bound := twoSeconds
+		if change == restart {
+			bound = longestWait(fault.RobbedWait)
+		}
+		add("change", change, faultSeconds, func(t *Trial) { t.Change = change }, bound)
 		addFaults("change", change+"+", []fault.Kind{fault.TwoSites}, func(t *Trial) { t.Change = change }, twoSeconds)
 	}
 	addFaults("change", "", []fault.Kind{fault.PartialCut}, asItIs, twoSeconds)
@@ -94,9 +98,8 @@ func Cases() (cases []Case) {
 	addRating("high-rating", func(rate int) int { return rate * 10 })
 	addRating("low-rating", func(rate int) int { return max(rate/10, 1) })
 
-	for _, kind := range []fault.Kind{fault.Noisy, fault.BusyHost} {
-		add("noise", string(kind), 2*faultSeconds, func(t *Trial) { t.Fault = kind }, twoSeconds, noElection)
-	}
+	add("noise", string(fault.Noisy), 2*faultSeconds, func(t *Trial) { t.Fault = fault.Noisy }, twoSeconds, noElection)
+	add("noise", string(fault.BusyHost), 2*faultSeconds, func(t *Trial) { t.Fault = fault.BusyHost }, longestWait(fault.RobbedWait), noElection)
 	for _, kind := range []fault.Kind{fault.Burst, fault.OnePort, fault.Outage, fault.LateReturn} {
 		seconds := faultSeconds
 		if kind == fault.Outage {
