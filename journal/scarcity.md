@@ -55,7 +55,8 @@ Clients ask a second site, by the real `sender`, and send it a copy if that sett
 
 - **A pause did not slow the work in hand.** One entry takes a leader 10 to 20 ms here, so much of a 20 ms stop cost nothing. `Host.Rob` adds the stop to it.
 - **Clients time validators as often as at the real peak,** which is a tenth of the shrunken load. That read as 1.13 stamps a payment in calm. Those payments are left out of the count.
-- **The first runs did not wait for the leaders to gather** after the cluster's start. So `robbed` could strike a site that did not lead, and a late return to the preferred site counted as three elections. Now the load begins once they have.
+- **A wrong guess:** one seed's leaders returned to their preferred site in mid-run, so 0e5f496e made the load wait until they had gathered. It changed nothing, and is reverted.
+  They had been gathered. The step from idle had moved them, which is [bug 3301](bugs/3301-the-step-from-idle-moves-sound-leaders.md).
 - **The ordinary seeds do not draw these faults.** A new draw would change every seed, and with it those that catch the planted bugs. They already have `stutter` at every severity, and bursts.
 
 On the product of 1952eb96 every seed that we ran missed a bound (`kestrel-lab sim --fault scarcity --seeds 12 --seed 6`):

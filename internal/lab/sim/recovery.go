@@ -75,8 +75,6 @@ type recovery struct {
 	capacity capacity
 	load     *load
 	timeline *timeline
-	// gathersFirst keeps the hand-overs of the cluster's start out of the run, as the benchmark does.
-	gathersFirst bool
 }
 
 // drawRecovery draws the size, the load and the capacity, and builds nothing yet.
@@ -140,9 +138,6 @@ func (c *recovery) playThrough(trouble func()) {
 	r := c.run
 	r.cluster.start()
 	r.Run(r.plan.warmUp)
-	if c.gathersFirst {
-		r.await("gather its leaders", wholeLimit, r.cluster.leadersArePreferred)
-	}
 	c.load.start(timedRate)
 	r.Run(r.plan.warmUp)
 	c.timeline.start()

@@ -43,7 +43,7 @@ func newScarcity(r *run) scarcity {
 		return capacity{rate: simulated(real), layout: layout, validators: simulated(protocol.Sites * realValidator), twoSites: true, level: r.Level}
 	}
 	f := &Recovery{Fault: r.result.Fault, Size: cmp.Or(r.Size, 1), Load: float64(realPeak) / realLinks, Scarce: "links"}
-	c := scarcity{&recovery{run: r, figures: f, capacity: at(realCapacity), gathersFirst: true}, at(realHalfCores).demand()}
+	c := scarcity{&recovery{run: r, figures: f, capacity: at(realCapacity)}, at(realHalfCores).demand()}
 	r.result.Recovery = f
 	p := c.capacity.plan()
 	p.stampedRate, p.coins = simulated(realChecker), coinsPerPayment*c.mostWaiting()
