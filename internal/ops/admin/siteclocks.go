@@ -23,8 +23,8 @@ func (s *siteClocks) note(site protocol.Site, answer http.Header) {
 	}
 }
 
-// SitesLead returns by how many whole seconds the middle one of the sites' clocks is ahead of this machine's. It is zero until three have answered.
-func (c *Client) SitesLead() time.Duration {
+// SitesLead returns by how many whole seconds the middle one of the sites' clocks is ahead of this machine's. It is not known until three have answered.
+func (c *Client) SitesLead() (lead time.Duration, known bool) {
 	c.clocks.mu.Lock()
 	defer c.clocks.mu.Unlock()
 	var leads []time.Duration
@@ -34,8 +34,8 @@ func (c *Client) SitesLead() time.Duration {
 		}
 	}
 	if slices.Sort(leads); len(leads) < protocol.Majority {
-		return 0
+		return 0, false
 	}
 	low, high := leads[(len(leads)-1)/2], leads[len(leads)/2]
-	return min(max(low, 0), high).Truncate(time.Second) // our own breaks a tie
+	return min(max(low, 0), high).Truncate(time.Second), true // our own breaks a tie
 }

@@ -211,7 +211,7 @@ func (r *rig) Audit(ctx context.Context, h admin.Host) (admin.Audited, error) {
 	return admin.Audited{Number: r.applied(), Balanced: true}, err
 }
 
-func (*rig) SitesLead() time.Duration { return 0 }
+func (*rig) SitesLead() (time.Duration, bool) { return 0, true }
 
 func (r *rig) Tell(_ context.Context, _ admin.Host, status admin.BackupStatus) error {
 	r.set(func() { r.told = status })

@@ -57,7 +57,7 @@ type Nodes interface {
 	Piece(ctx context.Context, h admin.Host, form admin.Form, blob storage.Blob, number int64) ([]byte, error)
 	Audit(context.Context, admin.Host) (admin.Audited, error)
 	Tell(context.Context, admin.Host, admin.BackupStatus) error
-	SitesLead() time.Duration
+	SitesLead() (lead time.Duration, known bool)
 }
 
 // A Config says what is shipped where.
@@ -225,7 +225,8 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 		return Record{}, false
 	}
 	record := *next
-	record.At, record.SitesLead = time.Now().UTC(), s.Nodes.SitesLead()
+	lead, known := s.Nodes.SitesLead()
+	record.At, record.SitesLead, record.FewSites = time.Now().UTC(), lead, !known
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
 }

@@ -32,7 +32,7 @@ type StoredLog struct {
 	Ended string           // why the log ends before what the store lists, if it does
 	// Complete says that the group was drained and removed, and that all its log is here.
 	Complete bool
-	// OneClock says that At is by the backup's clock, which it did not compare with the sites', as in 1bac1a95.
+	// OneClock says that At is by the backup's clock, which it did not compare with the sites': it was of 1bac1a95, or had heard too few.
 	OneClock bool
 
 	sitesLead time.Duration // see [Record.SitesLead]
@@ -50,7 +50,7 @@ func (l *StoredLog) ListedAt(now time.Time) time.Time {
 
 // takeClocks goes by the mark of an identity, which came with the same release as the sites' lead. A lead of zero is not written.
 func (l *StoredLog) takeClocks(r Record) {
-	l.sitesLead, l.OneClock = r.SitesLead, r.SitesLead == 0 && !r.Identified
+	l.sitesLead, l.OneClock = r.SitesLead, r.FewSites || r.SitesLead == 0 && !r.Identified
 }
 
 // NewLog returns the log of a group of which the store has only the files of its first checkpoint, if those.

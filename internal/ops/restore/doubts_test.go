@@ -119,3 +119,23 @@ func TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead(t *testing.T) {
 		}
 	})
 }
+
+// The backup's host restarted with a slow clock while three sites were away, and fetched the end of the logs from the other two.
+func TestABackupThatHeardTwoSitesDoesNotVouchForItsClock(t *testing.T) {
+	const lag = 30 * time.Minute
+	d, trueTime := newDesk(t).base(), time.Now()
+	d.pass(trueTime.Unix() - d.time)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(trueTime.Add(-lag)))
+		d.Next.Identified, d.Next.FewSites = true, true
+		d.Append(home, d.entries[home][d.shipped[home]].Data)
+		check(d.Flush(t.Context()))
+		time.Sleep(2 * lag)
+		o := allDestroyed
+		wantError[restore.Built](t, "give --backup-clock-behind")(d.Build(t.Context(), o, d.books(0)))
+		o.BackupBehind = new(lag)
+		if lead := time.Until(time.Unix(must(d.Plan(t.Context(), o)).LogTime-d.Machines.Limits.WindowSeconds, 0)); lead.Abs() > time.Minute {
+			t.Errorf("the new time is %s more than a window ahead", lead)
+		}
+	})
+}

@@ -146,7 +146,7 @@ func (w *Ledger) Work(ctx context.Context) error {
 		}
 		// A lead of up to a window only delays the opening. A longer one stays, and dropping a true one would let old payments settle.
 		if h.log.OneClock && h.end.lead > w.Machines.Limits.WindowSeconds+1 {
-			return fmt.Errorf("the cluster's time was %s ahead of the backup's clock, and a store of that release does not say which was wrong. "+
+			return fmt.Errorf("the cluster's time was %s ahead of the backup's clock, and the store does not say which was wrong. "+
 				"Look at the clock of the backup's host, and give --backup-clock-behind with how slow it was, or with 0s if it was right and the cluster's time was ahead",
 				time.Duration(h.end.lead)*time.Second)
 		}

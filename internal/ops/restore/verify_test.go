@@ -77,3 +77,27 @@ func TestCompleteLogsDoNotSpeakForAShardThatHasNone(t *testing.T) {
 		t.Errorf("payment %s is called expired, since the lost span is %v", p.id, r.Span)
 	}
 }
+
+// Its coordinator decided it long before the logs end, so only what is left of it can keep its time open for claims.
+func TestAnOldPaymentAtAShardThatHasNoLogIsAskedFor(t *testing.T) {
+	for _, claimed := range []bool{false, true} {
+		s := newStory(t).audit()
+		s.complete = []backup.Group{home, shardGroup(0), shardGroup(1)}
+		for _, entry := range s.script.Move(0, 0, uint16(layout.Shards)) {
+			s.log(home, entry)
+		}
+		p := s.transfer(1, s.coinAt(0))
+		p.shares[2] = p.shares[0]
+		delete(p.shares, 0)
+		p.admitted().prepared(1).decided(confirmed).resolved(true, 1)
+		for range 5 {
+			s.pass(3600)
+		}
+		if claimed {
+			p.claimed()
+		}
+		if r := s.restore(); claimed && r.Redone != 1 || !claimed && (len(r.Lost) != 1 || !r.Span.Has(p.Expiry)) {
+			t.Errorf("claimed %t: %+v", claimed, r.Report)
+		}
+	}
+}
