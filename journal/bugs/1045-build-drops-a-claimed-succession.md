@@ -29,3 +29,5 @@ Two lost successions that end at the same holders pass, and give nobody else a r
 ## Attack
 
 On real processes, a tester claimed a succession that no issuer had signed. It did not stop the build.
+
+A second reader looked for a ledger that no `--issuer` can match. Every genesis has an issuer, and the plan prints the ledger's, so none was found.

@@ -29,3 +29,13 @@ Their records have only the backup's clock. A slow one, and a cluster whose time
 So if such a store shows a lead of over a window, the plan and the build stop, and ask for `--backup-clock-behind`. That is the field which the record lacks, and the backup's host usually outlives the disaster.
 A shorter lead is waited out, so every other old store restores as before. Demanding a base by this release would have left none to restore from, if the disaster came first.
 The test is `TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead`.
+
+## A backup that has heard only two sites
+
+A second reader found the bug again in a new store. If the backup starts while three sites are away, it fetches the ends of the logs from the other two, and cannot know the sites' lead.
+It wrote zero, which a restore took for their word. A reboot in the disaster is also just when a clock goes wrong.
+
+Such a record now says `few_sites`, and leaves the same doubt as one of 1bac1a95. Earlier releases ignore the field. Going by the two sites instead would let two wrong clocks drop a true lead.
+The tests are `TestARecordSaysWhenTooFewSitesHaveToldTheTime` and `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock`.
+
+A record that 1952eb96 wrote in that state cannot be told from a sound one.

@@ -21,3 +21,7 @@ A write that collides is tried up to eight times, within 13 s.
 ## Cost
 
 One or two small writes for each process. A service that checks the condition, but not atomically, passes the probe.
+
+## Attack
+
+A second reader read it. Only a write probes, so `status`, `verify` and `plan` still work with keys that may only read. Every listing is of a folder, so none meets `probe`. No fault was found.

@@ -24,3 +24,7 @@ We then planned with all claims, and with `--end-before` at every record, at eve
 
 Such a payment's expiry is in the lost span, so the new cluster rejects it as lost in the restore, and its payer keeps the inputs. Redoing every unanswered claim would revive rejected payments instead.
 `TestAPaymentThatSettledUnansweredAfterTheLogsEndIsLeftOutWhole` holds this.
+
+## Attack
+
+A second reader read the argument and its test, and did not repeat the runs. No fault was found.

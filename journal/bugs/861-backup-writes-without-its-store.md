@@ -37,3 +37,6 @@ The released manual's first start is refused, with a message that names the flag
 
 An outside test got past it twice. A symbolic link hid the mount point from the check of `/etc/fstab`, which now follows links (`TestALinkDoesNotHideABareMountPoint`).
 The other way was a new founding of the map: see [871](871-rotation-forgets-a-dead-backup.md).
+
+A second reader read the check of `--mount-point`. Our own unit binds nothing at a store's path, so it does not make a bare mount point look mounted.
+A container still can. Its table of mounts shows only that a directory of the host was bound, as it does for a sound store in a directory of a mounted disk, so we found no rule that tells them apart.

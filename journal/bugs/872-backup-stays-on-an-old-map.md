@@ -37,3 +37,9 @@ The tests are `TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify` and `Test
 
 Demanding a base by this release would have refused every sound old store too, and nodes of 1bac1a95 can mislead a new backup as well.
 `backup status` reads no log, so it cannot see this. It says that only `verify` can.
+
+## A second reader
+
+Reading found no false alarm around a drain. A shard that owned ranges at the base's audit has a checkpoint in the base, and one that was emptied before it is never gathered.
+A payment that was decided at the missing shard, five hours before the logs end, is listed as lost, lies in the lost span, and is redone if claimed (`TestAnOldPaymentAtAShardThatHasNoLogIsAskedFor`).
+Counting the owners after every entry takes 24 µs at the default 16,384 ranges, in the replay of one group. We left that.

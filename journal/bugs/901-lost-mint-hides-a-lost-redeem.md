@@ -27,3 +27,5 @@ The released manual's `restore build --supply N` is refused, with a message that
 ## Attack
 
 A tester lost an equal mint and redeem on real processes. The build was refused without `--redeemed`, with the true figure, and with 0.
+
+A second reader read the demand. It comes before any reading, and both totals are compared in every build, also with `--from-build`. No fault was found.
