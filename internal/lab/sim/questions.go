@@ -33,7 +33,7 @@ func (c *submitCall) readQuestions(batch *api.SubmitStreamRequest) {
 	queue, now, q := c.gateway.queue, c.gateway.cluster.wall(), &questions{c, c.received, refs}
 	c.received += uint64(len(refs))
 	c.outbox.NoteReceived(c.received, false)
-	queue.Admit(c.flow, q, len(refs), now)
+	queue.Admit(c.flow.Questions, q, len(refs), now)
 	queue.ChargeTraffic(c.account, intake.MessagePrice(len(refs))+float64(sizeOf(batch))*intake.BytePrice, now)
 }
 
