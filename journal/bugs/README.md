@@ -601,6 +601,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [3001](3001-new-payments-starve-old-ones.md) | New payments starve those of a failover | mended |
 | [3002](3002-limits-of-credit.md) | The limits of credit | open |
 | [3300](3300-scarcity-collapses-the-cluster.md) | A slow machine or too much load is answered with less work and with elections | open |
+| [3301](3301-the-step-from-idle-moves-sound-leaders.md) | A step from idle to the peak can move sound leaders | open |
 | [3400](3400-null-makes-a-choice.md) | `"dryRun": null` pays the list | mended |
 | [3401](3401-journals-name-is-not-durable.md) | The client's journal overlooks a failed sync of its directory | mended |
 | [3500](3500-s3-conditions-are-taken-on-trust.md) | S3's conditional writes are taken on trust, and their collisions are not repeated | mended |
