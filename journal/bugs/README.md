@@ -575,7 +575,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2180](2180-drain-leaves-a-false-gap.md) | A plain drain makes a backup declare a false gap | mended |
 | [2181](2181-verify-beside-prune.md) | Verify calls a store damaged if it is pruned meanwhile | mended |
 | [2182](2182-backup-believes-a-fenced-original.md) | A backup counts an original that a clone has fenced | mended |
-| [2200](2200-a-full-shard-keeps-growing.md) | A full shard keeps growing with the others | mended in part |
+| [2200](2200-a-full-shard-keeps-growing.md) | A full shard keeps growing with the others | mended |
 | [2201](2201-a-waiting-service-holds-its-file.md) | A service that waits for the cluster keeps other commands from its file | mended |
 | [2220](2220-a-sale-that-a-restore-has-lost-is-refunded.md) | A sale that a restore has lost is refunded | mended |
 | [2240](2240-list-loses-its-place-by-the-clock.md) | A list is overtaken in a long outage, and another stays blocked | mended |
