@@ -2,6 +2,7 @@
 
 package table
 
-func compare(p *probe) {
-	p.tagged, p.free = comparePortably(p.buckets[0], p.buckets[1], p.tag, p.tagMask)
-}
+func compare(searches []search) (even bool) { return comparePortably(searches) }
+
+// fetchBuckets leaves it to the comparison, whose reads overlap by themselves.
+func fetchBuckets([]search) {}
