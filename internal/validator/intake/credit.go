@@ -16,6 +16,9 @@ const creditTime = timing.Repeat
 // leastCreditBytes is what a stream may send beyond that, so that its credit can grow. A client has many streams, so it is little.
 const leastCreditBytes = 8 * ordinaryBytes
 
+// promptGain times as much is allowed to a stream whose payments are being served promptly.
+const promptGain = 3
+
 // A credit is one stream's.
 type credit struct {
 	received  uint64 // payments, in all
@@ -51,6 +54,10 @@ func (q *Queue) CreditOf(f *Flow, now time.Time) uint64 {
 	if c.told = now.Sub(c.heldAt) < timing.Failover || now.Sub(q.shortAt) < creditTime; !c.told {
 		return 0
 	}
-	room := int(c.servedBy(now)) + max(leastCreditBytes/max(c.itemBytes, ordinaryBytes), 1)
+	served := c.servedBy(now)
+	if f.waited(now) < harmlessWait { // so that a slow caller's credit does not shrink with what it has had time to send
+		served *= promptGain
+	}
+	room := int(served) + max(leastCreditBytes/max(c.itemBytes, ordinaryBytes), 1)
 	return max(c.received+uint64(room), uint64(c.queued)+1) - uint64(c.queued)
 }

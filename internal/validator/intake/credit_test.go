@@ -52,3 +52,21 @@ func TestAnOldPaymentPassesItsOwnStreamsAndNoOtherProvidersWhileCreditIsShort(t 
 		t.Error("ages count though credit is short")
 	}
 }
+
+// The caller takes twice creditTime to act on each word, and another provider keeps credit short.
+func TestASlowCallersCreditGrowsWhileItIsServedPromptly(t *testing.T) {
+	q, f, now := &Queue{interval: modelInterval}, NewAccount().NewFlow(), time.Now()
+	sent, room := uint64(0), 0
+	for range 5 {
+		q.shortAt = now
+		room = int(q.CreditOf(f, now) - sent)
+		now = now.Add(2 * creditTime)
+		q.push(Job{To: room, bytes: room * ordinaryBytes, Arrived: now, flow: f})
+		q.noteReceived(f, room)
+		q.Take(now)
+		sent += uint64(room)
+	}
+	if room < 500 {
+		t.Errorf("after five rounds it may send %d payments", room)
+	}
+}
