@@ -16,7 +16,7 @@ const creditTime = timing.Repeat
 // leastCreditBytes is what a stream may send beyond that, so that its credit can grow. A client has many streams, so it is little.
 const leastCreditBytes = 8 * ordinaryBytes
 
-// promptGain times as much is allowed to a stream whose payments are being served promptly.
+// promptGain times as much is allowed to a stream whose payments have long been served promptly.
 const promptGain = 3
 
 // A credit is one stream's.
@@ -27,6 +27,7 @@ type credit struct {
 	servedAt  time.Time
 	itemBytes int       // in its latest job
 	heldAt    time.Time // when any last had to wait
+	slowAt    time.Time // and when any last had for long
 	told      bool      // the caller has been given credit
 }
 
@@ -55,7 +56,9 @@ func (q *Queue) CreditOf(f *Flow, now time.Time) uint64 {
 		return 0
 	}
 	served := c.servedBy(now)
-	if f.waited(now) < harmlessWait { // so that a slow caller's credit does not shrink with what it has had time to send
+	if f.waited(now) > harmlessWait {
+		c.slowAt = now
+	} else if now.Sub(c.slowAt) > timing.Settle { // so that a slow caller's credit does not shrink with what it has had time to send
 		served *= promptGain
 	}
 	room := int(served) + max(leastCreditBytes/max(c.itemBytes, ordinaryBytes), 1)
