@@ -19,8 +19,8 @@ type gauge struct {
 	wanted     time.Duration // since then
 
 	timer  pace.Timer
-	trials [3]time.Duration // of the fixed work; the quickest was not interrupted
-	sum    uint64           // of that work, or the compiler could leave it out
+	trials [10]time.Duration // of the fixed work; only the quickest counts, since they vary by a fifth
+	sum    uint64            // of that work, or the compiler could leave it out
 }
 
 // fixedWork is hashed to compare processors. Peers of other releases go by it too, so neither its size nor the hash may change.
@@ -37,7 +37,8 @@ func (g *gauge) worked(from, now time.Duration) {
 	if g.timer.Due(now, loadPeriod) {
 		began, hash := time.Now(), fnv.New64a()
 		hash.Write(fixedWork[:])
-		g.sum, g.trials = hash.Sum64(), [...]time.Duration{time.Since(began), g.trials[0], g.trials[1]}
+		copy(g.trials[1:], g.trials[:])
+		g.sum, g.trials[0] = hash.Sum64(), time.Since(began)
 	}
 }
 

@@ -24,9 +24,11 @@ func TestOnlyTimeWithoutACoreMakesALoopSlow(t *testing.T) {
 			now, used = now+period, used+c.used
 			g.worked(now-c.wanted, now)
 		}
-		g.trials = [...]time.Duration{time.Second, time.Second, time.Minute}
+		for i := range g.trials {
+			g.trials[i] = time.Duration(i+1) * time.Second
+		}
 		load := g.load(now)
-		if math.Abs(load.Speed-c.share) > 0.1 || math.Abs(load.Busy-float64(c.wanted)/float64(period)) > 0.06 {
+		if math.Abs(load.Speed-c.share) > 0.06 || math.Abs(load.Busy-float64(c.wanted)/float64(period)) > 0.06 {
 			t.Errorf("a loop that is %s has the load %+v", name, load)
 		}
 	}

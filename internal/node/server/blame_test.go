@@ -34,8 +34,10 @@ func TestOnlyAnAnswerEndsALeadersHoldOnAPayment(t *testing.T) {
 func TestAShardIsBlamedOnlyByHalfOfItsCoordinatorsAtOnce(t *testing.T) {
 	clock, layout := &setClock{now: time.Minute}, protocol.Layout{Coordinators: 5, Shards: 1}
 	s := &Server{env: env.NewSender(clock), callers: map[uint16]caller{}, topology: new(layout.Topology())}
-	if s.halfBlame(0) || s.halfBlame(0) || s.halfBlame(1) || !s.halfBlame(2) {
-		t.Error("it should take three of the five")
+	for _, from := range []uint16{0, 0, 1, 2} {
+		if s.halfBlame(from) != (from == 2) {
+			t.Error("it should take three of the five")
+		}
 	}
 	if clock.now += time.Second; s.halfBlame(3) {
 		t.Error("old blame counts")

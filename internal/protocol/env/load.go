@@ -24,7 +24,7 @@ const (
 	// meterSpan is the time to which a meter gives most weight.
 	meterSpan = 6 * timing.Tick
 	// leastBusy is added to the time for which a node has wanted a core, so that one late start does not make a quiet node slow.
-	leastBusy = 0.1
+	leastBusy = 0.05
 )
 
 // A Meter works out [Load.Busy] and [Load.Speed]. Its zero value has seen no work.

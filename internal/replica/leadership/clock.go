@@ -30,7 +30,7 @@ func (s *clock) look() { *s.view = s.input() }
 // tick takes the samples of a tick that is due.
 func (s *clock) tick(next time.Duration) {
 	v := s.view
-	s.speed.sample(v, s.stalled())
+	s.speed.sample(v)
 	if s.stalled() {
 		if s.tickAt-s.stalledAt >= min(v.Now-s.tickAt, timing.Failover) {
 			s.loneStallAt = v.Now

@@ -18,15 +18,15 @@ type speed struct {
 	steady float64 // falls at once, and rises over steadySpan
 	at     time.Duration
 
-	keptUpAt time.Duration // when we were last either quick enough or not busy
-	busyAt   time.Duration // when leading would have filled busyShare of our time
-	slow     bool
-	lags     bool // at the last tick we were both outpaced and busy
+	busyAt      time.Duration // when leading would have filled busyShare of our time
+	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
+	slow        bool
+	lags        bool // at the last tick we were busy, and most were at least a little quicker
 }
 
 const (
-	// A peer is clearly quicker if it does clearGain times as much. A machine that loses half its time is well beyond that.
-	clearGain = 1.4
+	// A peer is clearly quicker if it does clearGain times as much. Sound ones do 1.6 times as much as one that loses half its time.
+	clearGain, slightGain = 1.3, 1.15
 	// A slow replica with less to do than busyShare delays payments less than a hand-over would.
 	busyShare = 1.0 / 3
 	// A leader has about leadersWork times a follower's work.
@@ -35,38 +35,33 @@ const (
 )
 
 // sample is called at each tick.
-func (s *speed) sample(v *Input, stalled bool) {
-	present, busy := v.Load.Speed, v.Load.Busy
-	if stalled && !s.slow && s.keptUpAt == s.at { // one long stall says little of the next moments
-		s.keptUpAt = v.Now
-	}
+func (s *speed) sample(v *Input) {
+	present, share, passed := v.Load.Speed, v.Load.Busy, v.Now-s.at
 	if s.steady == 0 {
 		s.steady = present
 	}
-	s.steady, s.at = min(present, s.steady+(present-s.steady)*min(float64(v.Now-s.at)/float64(steadySpan), 1)), v.Now
+	s.steady, s.at = min(present, s.steady+(present-s.steady)*min(float64(passed)/float64(steadySpan), 1)), v.Now
 	if !v.Own.Leads {
-		busy *= leadersWork
+		share *= leadersWork
 	}
-	if busy > busyShare {
+	busy := share > busyShare
+	if busy {
 		s.busyAt = v.Now
 	}
-	if s.slow { // it stays so until it has been quick, or quiet, for a while
-		s.slow = isOutpaced(v, s.steady) && v.Now-s.busyAt < steadyTime
+	s.lags = busy && isOutpaced(v, slightGain*present)
+	if passed = min(passed, suspectAfter); !busy || !isOutpaced(v, clearGain*present) { // one long stall says little of the next moments
+		passed = -passed
 	}
-	if s.lags = busy > busyShare && isOutpaced(v, present); !s.slow && !s.lags {
-		s.keptUpAt = v.Now
-	}
-	s.slow = v.Now-s.keptUpAt > peers.CalmInterval
+	s.outpacedFor = min(max(s.outpacedFor+passed, 0), peers.CalmInterval)
+	stillSlow := s.slow && isOutpaced(v, clearGain*s.steady) && v.Now-s.busyAt < steadyTime // until it has been quick, or quiet, for a while
+	s.slow = s.outpacedFor == peers.CalmInterval || stillSlow
 }
 
-// isOutpaced reports whether most of the voters that are up, and at least two, are clearly quicker than some speed.
+// isOutpaced reports whether most of the voters that are up, counting us, exceed some speed.
 func isOutpaced(v *Input, speed float64) bool {
 	up := func(p *peers.Peer) bool { return p.Voter && v.InTouch(p) }
-	quicker := v.Count(func(p *peers.Peer) bool { return up(p) && isQuicker(p, speed) })
-	return 2*quicker > v.Count(up)+1
+	return 2*v.Count(func(p *peers.Peer) bool { return up(p) && exceeds(p, speed) }) > v.Count(up)+1
 }
 
-// isQuicker is false if either speed is unknown, as that of an earlier release is.
-func isQuicker(p *peers.Peer, than float64) bool {
-	return than > 0 && float64(p.Speed) > clearGain*than
-}
+// exceeds is false if either speed is unknown, as that of an earlier release is.
+func exceeds(p *peers.Peer, speed float64) bool { return speed > 0 && float64(p.Speed) > speed }
