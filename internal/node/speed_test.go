@@ -33,3 +33,14 @@ func TestOnlyTimeWithoutACoreMakesALoopSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineIsFullWhileHardlyACoreIsIdle(t *testing.T) {
+	var now, idle time.Duration
+	g := gauge{used: func() time.Duration { return now }, idle: func() (time.Duration, bool) { return idle, true }}
+	for _, cores := range []float64{3, 0.1, 1} {
+		now, idle = now+idlePeriod, idle+time.Duration(cores*float64(idlePeriod))
+		if g.worked(now, now); g.load(now).MachineFull != (cores < 1) {
+			t.Errorf("with %v idle cores, its load is %+v", cores, g.load(now))
+		}
+	}
+}

@@ -12,8 +12,10 @@ type Load struct {
 	// Busy is the share of the time in which the node has lately had work, whether or not it had a core.
 	Busy float64
 	// Speed is how many times a second the node could lately have done one fixed piece of work, which is the same on every
-	// node, or zero if that is not known. It falls with the share of a core that the node gets when it wants one, and not with its load.
+	// node, or zero if that is not known. It falls with the share of a core that the node gets when it wants one.
 	Speed float64
+	// MachineFull says that hardly a core has been idle, so that the node's speed would fall if it had more to do.
+	MachineFull bool
 	// Backlog is how long the events of [OtherLine] now wait.
 	Backlog time.Duration
 	// RaftWaits says that [RaftLine] is not empty.
@@ -24,7 +26,8 @@ const (
 	// meterSpan is the time to which a meter gives most weight.
 	meterSpan = 6 * timing.Tick
 	// leastBusy is added to the time for which a node has wanted a core, so that one late start does not make a quiet node slow.
-	leastBusy = 0.05
+	// More would make a follower look quicker than its leader, where both lose the same share.
+	leastBusy = 0.02
 )
 
 // A Meter works out [Load.Busy] and [Load.Speed]. Its zero value has seen no work.

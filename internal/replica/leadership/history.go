@@ -36,6 +36,7 @@ type leaderTerm struct {
 func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
 	s.patience.sample(v, late)
+	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}

@@ -8,15 +8,22 @@ import (
 )
 
 // Every replica times the same piece of work, and allows for the share of a core that it gets; see [env.Load]. That compares
-// their machines, and load changes none of the figures. A replica is slow if most are clearly quicker, and the leader's
+// their machines, whatever the load, while those have cores to spare. A replica is slow if most are clearly quicker, and the leader's
 // work would fill much of its time. It is then only [peers.Reluctant]: it hands over if it leads, and is not handed the lead.
-// Such a hand-over counts as a failure, so slowness that follows the lead is not chased; see patience.go.
 //
 // Each replica tells its peers its worst speed of late, and compares theirs with its present one. So among machines that
 // are all unsteady none looks quicker than another.
+//
+// On a machine that is short of cores, a replica waits longer for them once it leads. So it tells no speed, and outpaces nobody.
+// A container's quota does the same unseen. So one that was slow as the leader goes on
+// telling that speed for a time, which doubles when that happens again. See also [patience.sampleSpeed].
 type speed struct {
 	steady float64 // falls at once, and rises over steadySpan
 	at     time.Duration
+
+	ledSlowly bool          // at the last tick
+	slowTerms int           // that we have lately ended so
+	heldUntil time.Duration // steady does not rise before
 
 	busyAt      time.Duration // when leading would have filled busyShare of our time
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
@@ -32,6 +39,7 @@ const (
 	// A leader has about leadersWork times a follower's work.
 	leadersWork = 3
 	steadySpan  = timing.GiveUp
+	longestHold = 8 * demotionTime
 )
 
 // sample is called at each tick.
@@ -40,7 +48,16 @@ func (s *speed) sample(v *Input) {
 	if s.steady == 0 {
 		s.steady = present
 	}
-	s.steady, s.at = min(present, s.steady+(present-s.steady)*min(float64(passed)/float64(steadySpan), 1)), v.Now
+	if s.ledSlowly && !v.Own.Leads {
+		if v.Now > s.heldUntil+longestHold {
+			s.slowTerms = 0
+		}
+		s.heldUntil, s.slowTerms = v.Now+timing.Backoff(demotionTime, longestHold, s.slowTerms), s.slowTerms+1
+	}
+	if v.Now >= s.heldUntil {
+		s.steady += (present - s.steady) * min(float64(passed)/float64(steadySpan), 1)
+	}
+	s.steady, s.at = min(s.steady, present), v.Now
 	if !v.Own.Leads {
 		share *= leadersWork
 	}
@@ -53,8 +70,17 @@ func (s *speed) sample(v *Input) {
 		passed = -passed
 	}
 	s.outpacedFor = min(max(s.outpacedFor+passed, 0), peers.CalmInterval)
-	stillSlow := s.slow && isOutpaced(v, clearGain*s.steady) && v.Now-s.busyAt < steadyTime // until it has been quick, or quiet, for a while
+	stillSlow := s.slow && isOutpaced(v, clearGain*s.steady) && v.Now < max(s.busyAt+steadyTime, s.heldUntil) // until it has been quick, or quiet, for a while
 	s.slow = s.outpacedFor == peers.CalmInterval || stillSlow
+	s.ledSlowly = s.slow && v.Own.Leads
+}
+
+// told returns [peers.Leadership.Speed].
+func (s *speed) told(v *Input) int {
+	if v.Load.MachineFull {
+		return 0
+	}
+	return int(s.steady)
 }
 
 // isOutpaced reports whether most of the voters that are up, counting us, exceed some speed.

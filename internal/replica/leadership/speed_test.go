@@ -68,3 +68,24 @@ func TestAFollowerThatBecomesSlowAsItsLeaderVanishesLetsTheOthersStandFirst(t *t
 	s.says[0], s.view.Load = nil, env.Load{Speed: 50, Busy: 0.2}
 	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
 }
+
+func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
+	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
+	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
+	s.until(time.Minute, HandOver)
+	s.view.Own.Leads, s.view.Load = false, env.Load{Speed: 100, Busy: 0.2}
+	if s.until(demotionTime-time.Second, HandOver); s.view.Own.Speed != 50 {
+		t.Errorf("it already tells a speed of %d", s.view.Own.Speed)
+	}
+	if s.until(steadyTime, HandOver); s.view.Own.Speed < 90 {
+		t.Errorf("it still tells a speed of %d", s.view.Own.Speed)
+	}
+}
+
+func TestAReplicaOnAFullMachineOutpacesNobody(t *testing.T) {
+	s := newSpeedRig(1, [...]int{50, 0, 100, 100, 100})
+	s.view.Load.MachineFull = true
+	if s.until(time.Second, Stand); s.view.Own.Speed != 0 {
+		t.Errorf("it tells a speed of %d", s.view.Own.Speed)
+	}
+}

@@ -25,7 +25,7 @@ type Leadership struct {
 	Stall           time.Duration    // how late its loop has lately been for its timers
 	Trip            time.Duration    // see [Table.FollowerTrip]
 	Backlog         time.Duration    // how long requests now wait for its loop
-	Speed           int              // the least [env.Load.Speed] that it has lately had; zero if unknown
+	Speed           int              // the least [env.Load.Speed] that it has lately had; zero if unknown, or if its machine is full
 	Complaint       uint64           // the last term whose leader it found too slow, or did not hear
 	Successor       ID               // from a leader: who should stand as soon as it holds the whole log
 }
