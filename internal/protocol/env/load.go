@@ -25,6 +25,8 @@ type Load struct {
 const (
 	// meterSpan is the time to which a meter gives most weight.
 	meterSpan = 6 * timing.Tick
+	// A stop counts for at most longestStop, since one long one says little of the next moments.
+	longestStop = 2 * timing.Tick
 	// leastBusy is added to the time for which a node has wanted a core, so that one late start does not make a quiet node slow.
 	// More would make a follower look quicker than its leader, where both lose the same share.
 	leastBusy = 0.02
@@ -38,6 +40,7 @@ type Meter struct {
 
 // Add notes that the node has just wanted a core for some time, and had none for a part of that.
 func (m *Meter) Add(now, wanted, lost time.Duration) {
+	wanted, lost = wanted-lost+min(lost, longestStop), min(lost, longestStop)
 	fade, weight := m.fade(now), -math.Expm1(-float64(wanted)/float64(meterSpan))
 	m.wanted, m.lost, m.at = m.wanted*fade+weight, m.lost*fade+weight*float64(lost)/float64(max(wanted, 1)), max(now, m.at)
 }

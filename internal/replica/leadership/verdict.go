@@ -39,7 +39,8 @@ func (s *verdict) observeSelf() {
 	s.gain.acked = v.Own.Acked
 	s.wasSlow = !v.Own.Leads && (ownTime(v.Own) >= allowance || s.wasSlow && last.over)
 	// To let another stand first costs nothing, so in an election a moment's evidence is enough. It then holds, or the turns would keep changing.
-	s.lagged = !s.hasLeader(suspectAfter) && (s.lagged || s.speed.lags)
+	// But what we heard of the others' speeds before a stall is too old for that.
+	s.lagged = !s.hasLeader(suspectAfter) && (s.lagged || s.speed.lags) && v.Now-s.stalledAt > timing.Failover
 }
 
 // judge takes the samples of a tick.
