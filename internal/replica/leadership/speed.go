@@ -26,6 +26,7 @@ type speed struct {
 	heldUntil time.Duration // steady does not rise before
 
 	busyAt      time.Duration // when leading would have filled busyShare of our time
+	wokeAt      time.Duration // from the last long stall
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
 	slow        bool
 	lags        bool // at the last tick we were busy, and most were at least a little quicker
@@ -66,7 +67,10 @@ func (s *speed) sample(v *Input) {
 		s.busyAt = v.Now
 	}
 	s.lags = busy && isOutpaced(v, slightGain*present)
-	if passed = min(passed, suspectAfter); !busy || !isOutpaced(v, clearGain*present) { // one long stall says little of the next moments
+	if passed > timing.Failover/2 { // an outage, which says little of the next moments
+		s.wokeAt = v.Now
+	}
+	if passed = min(passed, suspectAfter); !busy || !isOutpaced(v, clearGain*present) || v.Now-s.wokeAt < timing.Failover {
 		passed = -passed
 	}
 	s.outpacedFor = min(max(s.outpacedFor+passed, 0), peers.CalmInterval)

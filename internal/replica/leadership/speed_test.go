@@ -89,3 +89,12 @@ func TestAReplicaOnAFullMachineOutpacesNobody(t *testing.T) {
 		t.Errorf("it tells a speed of %d", s.view.Own.Speed)
 	}
 }
+
+func TestOneLongStallMakesNoReplicaSlow(t *testing.T) {
+	s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+	s.view.Now += 2 * time.Second
+	s.view.Load = env.Load{Speed: 10, Busy: 0.2} // as the meter has it for a while afterwards
+	if s.until(800*ms, Stand); s.view.Own.Slow {
+		t.Error("it says that it is slow")
+	}
+}
