@@ -1,6 +1,6 @@
 # Telling a slow leader from a busy one
 
-Current. 2027-01-10. The baseline is 1952eb96. It replaces the allowance for noise and the scattering of groups in [one verdict](one-verdict.md) and [one pause](one-pause.md).
+Current. 2027-01-10. The baseline is 1952eb96.
 
 ## The problem
 
@@ -56,9 +56,21 @@ We switched each off, with the bound on credit in place, and ran the tests that 
 
 | damper | without it | choice |
 |---|---|---|
-| noise | Ten seeds of `noisy` had no election, and waits of 0.8 to 1.2 s. The five that we also ran with it took 0.7 to 1.2 s. | deleted |
-| scattering | Links that are all too small cost the same two elections, and the same 1.8 and 2.2 s. | deleted |
+| noise | Ten seeds of `noisy` had no election, and waits of 0.8 to 1.2 s. The five that we also ran with it took 0.7 to 1.2 s. But see below. | kept |
+| scattering | Links that are all too small cost the same two elections, and the same 1.8 and 2.2 s. | kept |
 | meeting | Four tests passed, but the ten seconds beside several narrow faults rest on it, and we could not sweep enough seeds. | kept |
 | slack, patience, history | Not tried: their planted bugs show that a slow network loses its leaders, and that slowness is chased. | kept |
 
-So they have not become one back-off, and the lengths of time in these packages are no fewer.
+On that evidence e82c7ab3 deleted the first two, and **that was wrong.** A second reader ran real processes on three cores, in four pairs. The longest waits were 1.3 to 1.9 s with the allowance for noise.
+Without it they were 3.6, 6.9 and 9.8 s, and one run left 69,000 payments unanswered. The noise also sizes the coordinator's windows, which is the likely cause. The simulator does not show it.
+Fifteen machines meanwhile showed that a backlog still causes chains of evictions, which is what scattering is for. We reverted both.
+
+So the dampers have not become one back-off, and the lengths of time in these packages are no fewer.
+
+## What is left
+
+Fifteen very noisy machines ran 7cbeaa50, which lacks the later tuning. The step from idle had no election, and `robbed` moved only that machine's groups, in 1.0 s. But `robbed-two-sites` still collapsed:
+
+- The robbed machine won a coordinator's election, and stepped down for "no majority follows" 1.3 s later. So the loop's queue was not the only cause of that.
+- Under the backlog, five evictions and blame moved the leaders between sound sites. Heartbeats share a full link with all else, so **load can still end a term.**
+- Leaders returned to the preferred site amid the backlog.

@@ -20,6 +20,7 @@ type clock struct {
 	// loneStallAt is the same for a stall that followed a longer time of running. The others are the replica's usual state, and so part of its round trips.
 	loneStallAt time.Duration
 	slack       slack
+	noise       noise
 	speed       speed
 }
 
@@ -35,6 +36,7 @@ func (s *clock) tick(next time.Duration) {
 			s.loneStallAt = v.Now
 		}
 		s.stalledAt = v.Now
+		s.noise.add(v.Now-s.tickAt, v.Now)
 	}
 	s.stalls = [...]time.Duration{min(v.Now-s.tickAt, peers.HeartbeatInterval), s.stalls[0], s.stalls[1]}
 	s.tickAt = next

@@ -28,6 +28,7 @@ type leaderTerm struct {
 	pause   time.Duration // by how much it then said that its next heartbeat would be late; see idle.go
 	over    bool          // we have heard that it has ended
 	evicted bool
+	follows bool // another group's leader at its site has been evicted, and it is to go too
 	planned bool // its leader has named a successor
 	slow    bool // and said that it was slow; see speed.go
 }

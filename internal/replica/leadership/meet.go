@@ -21,7 +21,7 @@ const fruitlessTime = 2 * demotionTime
 // meeting returns the successor of a leader that is blamed, or nil if it should stay. It is told which followers could lead, and which it would choose itself.
 func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 	v, p := s.view, s.patience
-	if own == nil || p.changes < protocol.Sites-protocol.Majority {
+	if own == nil || p.changes < protocol.Sites-protocol.Majority || p.evicted != 0 { // see [patience.scatters]
 		return own
 	}
 	turn := uint64(v.MedianTime(v.Wall).UnixNano() / meetingTime.Nanoseconds())

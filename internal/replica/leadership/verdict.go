@@ -47,7 +47,7 @@ func (s *verdict) observeSelf() {
 func (s *verdict) judge() {
 	v := s.view
 	// The slack of the links counts twice, since an entry that is overtaken costs as many round trips again.
-	s.debts.sample(v, s.patience, 2*s.slack.agreed+s.slack.disks, s.stalledAt)
+	s.debts.sample(v, s.patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
 	if !s.othersLed(peers.CalmInterval) || s.HasLeader() || s.stalledAt == v.Now {
 		s.unledAt = v.Now
 	}
@@ -128,7 +128,7 @@ func (s *verdict) ownFitness() peers.Fitness {
 	switch {
 	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
-	case s.wasSlow, s.speed.slow, s.lagged:
+	case s.wasSlow, s.speed.slow, s.lagged, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)
 	}
 	return min(fitness, s.fitnessByHistory(v.Own.ID.Site()))

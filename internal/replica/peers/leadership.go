@@ -23,7 +23,7 @@ type Leadership struct {
 	Reach           protocol.SiteSet // the peers that it is in touch with
 	MajorityTrip    time.Duration    // its round trip to its quickest majority, or a longer one of late; zero if unknown
 	Stall           time.Duration    // how late its loop has lately been for its timers
-	Trip            time.Duration    // see [Table.FollowerTrip]
+	Trip            time.Duration    // see [Table.FollowerTrip]; more if it keeps being stopped
 	Backlog         time.Duration    // how long requests now wait for its loop
 	Speed           int              // the least [env.Load.Speed] that it has lately had; zero if unknown, or if its machine is full
 	Complaint       uint64           // the last term whose leader it found too slow, or did not hear
