@@ -34,10 +34,29 @@ The first two rows ran at level 2, where the same links carry about a seventh le
 `robbed-two-sites` took 1.6 to 1.9 s at every step, where it took 3.4 and 4.2. Much of that is the rule for slow machines, and we did not separate the two.
 Nor were the end of the pace of 1.25 (93a50e36) and the window that keeps its size through pauses (cbb8768a) measured by themselves, beyond twelve seeds of the timed faults that did not change.
 
+## On real processes
+
+These are single runs of `payday` at 170,000 a second with links of 1,224 Mbit/s, on one machine of 32 cores with IFMA, whose generator shares those cores. **They miss their bounds.**
+
+| fault | credit for validators only (c2d6e97c) | and for streams (6dc8a547) |
+|---|---|---|
+| `overload` | 76,000 a second, 2 elections, verified 2.75 times; clients gave up after 10 s, and the host took 6.5 cores | 50,000 to 230,000 a second, and the backlog had not gone after 90 s; the machine waited for 2 of its cores, and carried only 145,000 before the fault |
+| `robbed-two-sites` | 3.4 s | 3.6 s, of which nothing settled for about 1.7 |
+| `half-cores` | 0.52 s, but sixteen cores still carry that load | not run |
+| `flood` | did not end in 110 s | the others waited 6.6 s and were refused 9,554 times; 2 evictions |
+
+At 8,000 a second and 80 Mbit/s on six cores, `overload` kept the links nearly full at 14,700 and 14,200 a second, with no eviction. Payments were verified 1.01 times and stamped 1.03. The rule for slow machines moved the coordinators in both runs.
+A least credit of 8 payments for a stream, in place of 64, cut the refusals there from 72,000 to 17,000.
+
+On fifteen machines, of which six of the nine survivors lost 2.6 to 5.2 of their 8 cores, `robbed-two-sites` at 7cbeaa50 settled 70,000 to 135,000 a second for 85 s, with idle cores and links. Payments waited in the coordinators' queues, so the windows set that pace.
+We suspect that late heartbeats pass for a full link, and that the windows' floor then decays with what is carried.
+
 ## What failed
 
 - **We thought that refusals would do for clients.** But each payment has a question at a second site. Those about refused payments, and those asked after the answer, went through the log, and evicted leaders.
   Released clients are still refused, and in a backlog their questions now get "overloaded" without a place in the log.
+- **A stuck coordinator shut the entrance for all,** since its word of its queue passed for an answer, and the others then had nothing to answer. A second reader found that, and that calls which were lost together were repeated one in a second.
+- **Three times the credit for any stream with no queue** made an overloaded one swing, and 0.94 became 0.89. Only one that has had no queue for two seconds now gets that (0.96).
 - **Credit hid the offered load from the shortfall,** so a thin leader stayed. One that has little credit left is now held to its rating.
 - **The shortfall could not go altogether.** A leader that was idle cannot tell a thin link of its own from a rating that is too high ([335](bugs/335-burst-under-a-high-rating.md)). It now needs heartbeats that show a full link.
 - **Holding a second thin leader to the usual load,** so that the leaders scatter (1cd288a9, reverted), made ten elections and waits of 8.9 s. Leaving all but idle leaders to their followers was better.

@@ -17,3 +17,7 @@ Nothing, since it was found too late for a fix to be tested.
 ## Test
 
 `TestNoisyHostsBuildNoLongBacklog` replays the seed, and is expected to fail.
+
+## Later
+
+The seed passes since [credit](../credit.md) and the rule for slow machines, so its test is now an ordinary one. Those also changed what the seed draws, so this does not prove a cure.

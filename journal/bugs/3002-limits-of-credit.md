@@ -6,3 +6,5 @@ Open. 2027-01-10. No answer is wrong. See [credit](../credit.md).
 - **One slow coordinator or shard slows all payments,** until its leader is replaced. A payment's home is not known before it is decoded, so the entrance shuts while any home that answers has no credit. The gate refused only that group's payments.
 - **A rating that is too high** lengthens the queue in proportion, since the total of credit is half a second of it.
 - **A Go client that is offered more than it can settle** sends its payments oldest first, so all of them become late, and not only some.
+- **When a coordinator returns** after 8 s without a majority, its backlog delays the other's payments by 2.2 s, where that was 0.33.
+- **The windows still go by delay,** and on very noisy hosts a backlog has not cleared.

@@ -557,7 +557,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2040](2040-opening-a-directory-ignores-sigterm.md) | A replica that is short of descriptors as it opens its directory ignores SIGTERM | mended |
 | [2060](2060-thin-uplink-recovers-late.md) | Behind a thin uplink, the backlog of an outage outlasts its payments | mended |
 | [2061](2061-spare-look-queues-behind-a-mark.md) | A spare look queues behind a mark, and holds up every later call | mended |
-| [2062](2062-leads-return-to-a-lossy-site.md) | Leads keep returning to a site that loses one size of frame | open |
+| [2062](2062-leads-return-to-a-lossy-site.md) | Leads keep returning to a site that loses one size of frame | no longer shows |
 | [2063](2063-simulated-operator-overlooks-a-lost-log.md) | The simulator's operator overlooks a replica that has lost its log's end | mended |
 | [2080](2080-lead-goes-round-while-archives-are-away.md) | While every archive is away, the lead goes round without end | mended |
 | [2081](2081-dial-does-not-wait.md) | `Dial` does not wait for sites that are down | mended |
@@ -596,7 +596,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2501](2501-a-rotation-destroys-the-key-in-a-backup.md) | A rotation destroys the key in a backup of `offline/` | mended |
 | [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
-| [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
+| [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | no longer shows |
 | [3000](3000-lateness-repeats-work.md) | Lateness alone repeats work | mended |
 | [3001](3001-new-payments-starve-old-ones.md) | New payments starve those of a failover | mended |
 | [3002](3002-limits-of-credit.md) | The limits of credit | open |
