@@ -8,65 +8,90 @@ import (
 )
 
 // Every replica times the same piece of work, and allows for the share of a core that it gets; see [env.Load]. That compares
-// their machines, and load changes none of the figures. A replica is slow if most are clearly quicker, and the leader's
+// their machines, whatever the load, while those have cores to spare. A replica is slow if most are clearly quicker, and the leader's
 // work would fill much of its time. It is then only [peers.Reluctant]: it hands over if it leads, and is not handed the lead.
-// Such a hand-over counts as a failure, so slowness that follows the lead is not chased; see patience.go.
 //
 // Each replica tells its peers its worst speed of late, and compares theirs with its present one. So among machines that
 // are all unsteady none looks quicker than another.
+//
+// On a machine that is short of cores, a replica waits longer for them once it leads. So it tells no speed, and outpaces nobody.
+// A container's quota does the same unseen. So one that was slow as the leader goes on
+// telling that speed for a time, which doubles when that happens again. See also [patience.sampleSpeed].
 type speed struct {
 	steady float64 // falls at once, and rises over steadySpan
 	at     time.Duration
 
-	keptUpAt time.Duration // when we were last either quick enough or not busy
-	busyAt   time.Duration // when leading would have filled busyShare of our time
-	slow     bool
-	lags     bool // at the last tick we were both outpaced and busy
+	ledSlowly bool          // at the last tick
+	slowTerms int           // that we have lately ended so
+	heldUntil time.Duration // steady does not rise before
+
+	busyAt      time.Duration // when leading would have filled busyShare of our time
+	wokeAt      time.Duration // from the last long stall
+	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
+	slow        bool
+	lags        bool // at the last tick we were busy, and most were at least a little quicker
 }
 
 const (
-	// A peer is clearly quicker if it does clearGain times as much. A machine that loses half its time is well beyond that.
-	clearGain = 1.4
+	// A peer is clearly quicker if it does clearGain times as much. Sound ones do 1.6 times as much as one that loses half its time.
+	clearGain, slightGain = 1.3, 1.15
 	// A slow replica with less to do than busyShare delays payments less than a hand-over would.
 	busyShare = 1.0 / 3
 	// A leader has about leadersWork times a follower's work.
 	leadersWork = 3
 	steadySpan  = timing.GiveUp
+	longestHold = 8 * demotionTime
 )
 
 // sample is called at each tick.
-func (s *speed) sample(v *Input, stalled bool) {
-	present, busy := v.Load.Speed, v.Load.Busy
-	if stalled && !s.slow && s.keptUpAt == s.at { // one long stall says little of the next moments
-		s.keptUpAt = v.Now
-	}
+func (s *speed) sample(v *Input) {
+	present, share, passed := v.Load.Speed, v.Load.Busy, v.Now-s.at
 	if s.steady == 0 {
 		s.steady = present
 	}
-	s.steady, s.at = min(present, s.steady+(present-s.steady)*min(float64(v.Now-s.at)/float64(steadySpan), 1)), v.Now
-	if !v.Own.Leads {
-		busy *= leadersWork
+	if s.ledSlowly && !v.Own.Leads {
+		if v.Now > s.heldUntil+longestHold {
+			s.slowTerms = 0
+		}
+		s.heldUntil, s.slowTerms = v.Now+timing.Backoff(demotionTime, longestHold, s.slowTerms), s.slowTerms+1
 	}
-	if busy > busyShare {
+	if v.Now >= s.heldUntil {
+		s.steady += (present - s.steady) * min(float64(passed)/float64(steadySpan), 1)
+	}
+	s.steady, s.at = min(s.steady, present), v.Now
+	if !v.Own.Leads {
+		share *= leadersWork
+	}
+	busy := share > busyShare
+	if busy {
 		s.busyAt = v.Now
 	}
-	if s.slow { // it stays so until it has been quick, or quiet, for a while
-		s.slow = isOutpaced(v, s.steady) && v.Now-s.busyAt < steadyTime
+	s.lags = busy && isOutpaced(v, slightGain*present)
+	if passed > timing.Failover/2 { // an outage, which says little of the next moments
+		s.wokeAt = v.Now
 	}
-	if s.lags = busy > busyShare && isOutpaced(v, present); !s.slow && !s.lags {
-		s.keptUpAt = v.Now
+	if passed = min(passed, suspectAfter); !busy || !isOutpaced(v, clearGain*present) || v.Now-s.wokeAt < timing.Failover {
+		passed = -passed
 	}
-	s.slow = v.Now-s.keptUpAt > peers.CalmInterval
+	s.outpacedFor = min(max(s.outpacedFor+passed, 0), peers.CalmInterval)
+	stillSlow := s.slow && isOutpaced(v, clearGain*s.steady) && v.Now < max(s.busyAt+steadyTime, s.heldUntil) // until it has been quick, or quiet, for a while
+	s.slow = s.outpacedFor == peers.CalmInterval || stillSlow
+	s.ledSlowly = s.slow && v.Own.Leads
 }
 
-// isOutpaced reports whether most of the voters that are up, and at least two, are clearly quicker than some speed.
+// told returns [peers.Leadership.Speed].
+func (s *speed) told(v *Input) int {
+	if v.Load.MachineFull {
+		return 0
+	}
+	return int(s.steady)
+}
+
+// isOutpaced reports whether most of the voters that are up, counting us, exceed some speed.
 func isOutpaced(v *Input, speed float64) bool {
 	up := func(p *peers.Peer) bool { return p.Voter && v.InTouch(p) }
-	quicker := v.Count(func(p *peers.Peer) bool { return up(p) && isQuicker(p, speed) })
-	return 2*quicker > v.Count(up)+1
+	return 2*v.Count(func(p *peers.Peer) bool { return up(p) && exceeds(p, speed) }) > v.Count(up)+1
 }
 
-// isQuicker is false if either speed is unknown, as that of an earlier release is.
-func isQuicker(p *peers.Peer, than float64) bool {
-	return than > 0 && float64(p.Speed) > clearGain*than
-}
+// exceeds is false if either speed is unknown, as that of an earlier release is.
+func exceeds(p *peers.Peer, speed float64) bool { return speed > 0 && float64(p.Speed) > speed }
