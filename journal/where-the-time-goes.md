@@ -77,6 +77,61 @@ A second run of 150 s on the same machines met four troubles in turn. Clients ga
 After two sites were lost, both coordinators' new leaders stepped down for "no majority follows", at 1.9 and 4.9 s. The backlog never cleared, though the lost sites returned, so the overload began amid it.
 Validators said "overloaded" 12.8 million times. In that state the generators ran up to 25 s late, so these two rows show a collapse and not its exact size.
 
+## With credit and the new rules for leaders
+
+The question was whether these hold on machines, where their prototype had not. **They hold an overload and one slow leader. They do not yet hold two lost sites beside slow machines.**
+The hosts were as noisy as before, and took 15 to 24 of the servers' 120 cores. Clients gave up after 25 s. No answer was wrong, and every audit that ran balanced.
+
+| commit | coins | trouble | longest wait | settled a second meanwhile | elections, until the next trouble | the latest generator |
+|---|---|---|---|---|---|---|
+| 7cbeaa50, offered 136,000 | 800 million | the step from idle | 1.3 s | | 0 | 14 s, after two sites were lost |
+| | | `robbed` | 2.03 s | all | 4 | |
+| | | `robbed-some` | 0.8 s | all | 2 | |
+| | | `robbed-two-sites` | **given up** | 94,000 | 12 | |
+| | | `overload`, amid that backlog | given up | 109,000 | 14 | |
+| 01437fc6 | 50 million | the step from idle | 1.6 s | | 0 | 23 s |
+| | | `robbed-two-sites` | **24.9 s** | 105,000 | 18 | |
+| | | `overload` | given up | **246,000** | 0 in it, and 31 from 11 s after it | |
+| the same with a least window of 0.4 s of the rating (2e1c35b9, reverted) | 50 million | the step from idle | given up | | over 20 | 13 s |
+| | | `robbed-two-sites` | given up | 157,000 | 29 | |
+| | | `overload` | given up | 195,000 | 38 | |
+| f8cc76cb, with the shard's columns | 50 million | `robbed-two-sites` | **given up** | 125,000 | 12 | 25 s, and late before the fault |
+
+The first run was spoiled in part. Its leading generator's audit outlasted the start, so four generators offered the load, the audit ran beside its first 34 s, and there was no closing audit.
+The last three ran in turn on one set of machines. **In every run some generator ran over 10 s late,** once it had a backlog and its own host took up to 57% of it. So the longest waits are partly the rig's, and no row is a clean figure.
+
+These are the stages over the whole last run, in ms, beside the calm run above.
+
+| stage | calm: mean | after the loss: mean | slowest 1% | the last node's mean |
+|---|---|---|---|---|
+| validator: queue, now for credit too | 0.4 | 244 | 1,775 | 281 |
+| validator: stamp | 23 | 50 | 407 | 98 |
+| coordinator: start | 43 | 215 | 2,409 | 427 |
+| coordinator: votes | 129 | 271 | 997 | 333 |
+| coordinator: quorum | 75 | 121 | 383 | 158 |
+| coordinator: witness | 23 | **114** | 959 | 229 |
+| shard: quorum | 66 | 91 | 273 | 188 |
+| shard: witness | 21 | 21 | 55 | 34 |
+
+The median machine computed for 9% of the time, spent 12% in the kernel and 1% waiting for its disk, lost 18% to its host, and was idle for 65%. The busiest sent 223 Mbit/s.
+
+### What stands in the way
+
+1. **One goroutine: the coordinator's leader's.** Profiles of both leaders, from 3 to 9 s after the loss, show that loop busy for 74% of the time, at about 65,000 payments a second each. That is 11 µs a payment, where a quiet machine
+   takes 4.3. Their hosts took a further 19 and 41% of those machines. So the loop was full, on a machine with four idle cores. Watching the second site's questions was 18% of the loop, taking in payments 13%, starting batches 15% and applying 16%.
+   The checksums and parity that guard its memory were a quarter of it, spread over all those. The cure is a coordinator that works on lots, with its workers beside the loop.
+2. **Finishing work waits behind new work.** Testimonies and votes share a line of the loop with questions. A coordinator's witness took 114 ms where a shard's took 21, over the same links, and a follower applied an entry in 2.5 ms.
+   We infer the line from that, and have not tried giving them their own.
+3. **A backlog still ends terms.** Once five sites were back and a leader's tunnel carried 700 to 950 Mbit/s, followers evicted sound leaders, 5 and 13 times in two runs, and blame then moved the rest round the sites.
+4. **A slow checker keeps its site's work.** Its stamps took 75 to 170 ms.
+5. **The rig.** A generator needs more than eight shared cores once it holds a backlog. Use two for each site.
+
+### Wrong guesses
+
+- **That the windows were the limit.** They still shrink when a quorum is slow, and the links were half empty. But with a fixed least window the step from idle alone evicted three leaders, at 2.1 s, and the run had 20 evictions.
+  Cold connections cannot take 0.4 s of the load at once. It did settle 200,000 to 270,000 a second for much of the time with two sites lost, where the others managed 100,000 to 200,000. So a larger window may pay once lateness evicts nobody.
+- **That a slow new leader was the whole cause.** In the first two runs the robbed machine won an election and then stepped down for "no majority follows", as before. In the last it did not win, and the backlog still grew.
+
 ## How the stages are measured
 
 Every node keeps a histogram for each of its stages, and reports it with the waits that have not ended yet. [The operating page](../docs/operating.md) lists them.
@@ -88,11 +143,3 @@ Every node keeps a histogram for each of its stages, and reports it with the wai
   It understates a host that steals in slices of under 4 ms: node14 lost 63% and showed 4%. Its `apply` and `disk` were two to five times the median's.
 - The validator used to time a whole call by its first answer, which is the quickest. It now times each payment, for one more reading of the clock.
 - The status's level does not depend on any of this. A slow cluster is still `healthy`, and the status now says why it is slow.
-
-## The second question for separate machines
-
-The prototype of the control passed in the simulator and collapsed on machines. Do credit and the new rules for leaders hold there, through the same four troubles?
-
-## The third question for separate machines
-
-7cbeaa50 still fell behind with two sites lost, on machines that were mostly idle. Is that the windows, which still shrink when a quorum is slow? Runs with and without a least window of 0.4 s of the rating, in turn on the same machines, would show it.
