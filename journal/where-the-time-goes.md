@@ -119,7 +119,7 @@ The median machine computed for 9% of the time, spent 12% in the kernel and 1% w
 
 1. **One goroutine: the coordinator's leader's.** Profiles of both leaders, from 3 to 9 s after the loss, show that loop busy for 74% of the time, at about 65,000 payments a second each. That is 11 µs a payment, where a quiet machine
    takes 4.3. Their hosts took a further 19 and 41% of those machines. So the loop was full, on a machine with four idle cores. Watching the second site's questions was 18% of the loop, taking in payments 13%, starting batches 15% and applying 16%.
-   The checksums and parity that guard its memory were a quarter of it, spread over all those. The cure is a coordinator that works on lots, with its workers beside the loop.
+   The checksums and parity that guard its memory were a quarter of it, cache misses included, spread over all those. The cure is a coordinator that works on lots, with its workers beside the loop.
 2. **Finishing work waits behind new work.** Testimonies and votes share a line of the loop with questions. A coordinator's witness took 114 ms where a shard's took 21, over the same links, and a follower applied an entry in 2.5 ms.
    We infer the line from that, and have not tried giving them their own.
 3. **A backlog still ends terms.** Once five sites were back and a leader's tunnel carried 700 to 950 Mbit/s, followers evicted sound leaders, 5 and 13 times in two runs, and blame then moved the rest round the sites.
@@ -129,7 +129,7 @@ The median machine computed for 9% of the time, spent 12% in the kernel and 1% w
 ### Wrong guesses
 
 - **That the windows were the limit.** They still shrink when a quorum is slow, and the links were half empty. But with a fixed least window the step from idle alone evicted three leaders, at 2.1 s, and the run had 20 evictions.
-  Cold connections cannot take 0.4 s of the load at once. It did settle 200,000 to 270,000 a second for much of the time with two sites lost, where the others managed 100,000 to 200,000. So a larger window may pay once lateness evicts nobody.
+  Probably cold connections cannot take that much at once. It did settle 200,000 to 270,000 a second for much of the time with two sites lost, where the others managed 100,000 to 200,000. So a larger window may pay once lateness evicts nobody.
 - **That a slow new leader was the whole cause.** In the first two runs the robbed machine won an election and then stepped down for "no majority follows", as before. In the last it did not win, and the backlog still grew.
 
 ## How the stages are measured
