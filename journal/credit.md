@@ -34,8 +34,6 @@ The first two rows ran at level 2, where the same links carry about a seventh le
 `robbed-two-sites` took 1.6 to 1.9 s at every step, where it took 3.4 and 4.2. Much of that is the rule for slow machines, and we did not separate the two.
 Nor were the end of the pace of 1.25 (93a50e36) and the window that keeps its size through pauses (cbb8768a) measured by themselves, beyond twelve seeds of the timed faults that did not change.
 
-REAL
-
 ## What failed
 
 - **We thought that refusals would do for clients.** But each payment has a question at a second site. Those about refused payments, and those asked after the answer, went through the log, and evicted leaders.

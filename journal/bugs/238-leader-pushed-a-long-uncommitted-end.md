@@ -25,3 +25,7 @@ The seed's group then recovers 34 s after the healing. Its leader's link needs a
 ## Cost
 
 In production this changes only ends of over 8 MB. The wait is still about twice what the link needs, and the leader still steps down every five seconds during it.
+
+## Later
+
+Those step-downs had entries sent twice, and two seeds of eight missed the test's bound. A follower that pulls such an end now counts as gaining, so its leader stays. All eight then took 17 to 19 s, where they took 20 to 27.

@@ -597,6 +597,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2520](2520-dry-run-hides-pending-lines.md) | A dry run of a list hides its pending lines | mended |
 | [2540](2540-two-successors-of-one-authority.md) | `unpack` takes a replaced authority's bundle, if its replacement came from an old `ca.pem` | mended |
 | [2560](2560-noisy-hosts-build-a-backlog.md) | Noisy hosts build a long backlog | open |
+| [3000](3000-lateness-repeats-work.md) | Lateness alone repeats work | mended |
+| [3001](3001-new-payments-starve-old-ones.md) | New payments starve those of a failover | mended |
+| [3002](3002-limits-of-credit.md) | The limits of credit | open |
 | [3300](3300-scarcity-collapses-the-cluster.md) | A slow machine or too much load is answered with less work and with elections | open |
 | [3400](3400-null-makes-a-choice.md) | `"dryRun": null` pays the list | mended |
 | [3401](3401-journals-name-is-not-durable.md) | The client's journal overlooks a failed sync of its directory | mended |
