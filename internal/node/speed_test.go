@@ -24,10 +24,23 @@ func TestOnlyTimeWithoutACoreMakesALoopSlow(t *testing.T) {
 			now, used = now+period, used+c.used
 			g.worked(now-c.wanted, now)
 		}
-		g.trials = [...]time.Duration{time.Second, time.Second, time.Minute}
+		for i := range g.trials {
+			g.trials[i] = time.Duration(i+1) * time.Second
+		}
 		load := g.load(now)
-		if math.Abs(load.Speed-c.share) > 0.1 || math.Abs(load.Busy-float64(c.wanted)/float64(period)) > 0.06 {
+		if math.Abs(load.Speed-c.share) > 0.06 || math.Abs(load.Busy-float64(c.wanted)/float64(period)) > 0.06 {
 			t.Errorf("a loop that is %s has the load %+v", name, load)
+		}
+	}
+}
+
+func TestAMachineIsFullWhileHardlyACoreIsIdle(t *testing.T) {
+	var now, idle time.Duration
+	g := gauge{used: func() time.Duration { return now }, idle: func() (time.Duration, bool) { return idle, true }}
+	for _, cores := range []float64{3, 0.1, 1} {
+		now, idle = now+idlePeriod, idle+time.Duration(cores*float64(idlePeriod))
+		if g.worked(now, now); g.load(now).MachineFull != (cores < 1) {
+			t.Errorf("with %v idle cores, its load is %+v", cores, g.load(now))
 		}
 	}
 }

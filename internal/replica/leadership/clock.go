@@ -20,7 +20,6 @@ type clock struct {
 	// loneStallAt is the same for a stall that followed a longer time of running. The others are the replica's usual state, and so part of its round trips.
 	loneStallAt time.Duration
 	slack       slack
-	noise       noise
 	speed       speed
 }
 
@@ -30,13 +29,12 @@ func (s *clock) look() { *s.view = s.input() }
 // tick takes the samples of a tick that is due.
 func (s *clock) tick(next time.Duration) {
 	v := s.view
-	s.speed.sample(v, s.stalled())
+	s.speed.sample(v)
 	if s.stalled() {
 		if s.tickAt-s.stalledAt >= min(v.Now-s.tickAt, timing.Failover) {
 			s.loneStallAt = v.Now
 		}
 		s.stalledAt = v.Now
-		s.noise.add(v.Now-s.tickAt, v.Now)
 	}
 	s.stalls = [...]time.Duration{min(v.Now-s.tickAt, peers.HeartbeatInterval), s.stalls[0], s.stalls[1]}
 	s.tickAt = next
