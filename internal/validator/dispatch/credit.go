@@ -27,7 +27,10 @@ type credit struct {
 
 // hear takes a group's word. One of an earlier release grants nothing, and only says when it is overloaded.
 func (c *credit) hear(now time.Duration, m *protocol.Answers) {
-	if c.limit, c.heardAt = m.Credit, now; m.Credit == 0 && m.Wait > 0 {
+	if len(m.Replies) > 0 || m.Credit == 0 && m.Wait == 0 || m.Credit > c.sent { // one that only tells of its queue is as good as silent
+		c.heardAt = now
+	}
+	if c.limit = m.Credit; m.Credit == 0 && m.Wait > 0 {
 		c.limit = c.sent
 	}
 }
@@ -44,7 +47,7 @@ func (h *home) left() int64 {
 // countCredit renews what [Dispatcher.Credit] and [Dispatcher.EarlyRefusal] go by.
 func (d *Dispatcher) countCredit(now time.Duration) {
 	homes := d.known.Load().groups
-	allSilent := !slices.ContainsFunc(homes, func(h *home) bool { return !d.silent(now, h) })
+	allSilent := !slices.ContainsFunc(homes, func(h *home) bool { return h.submitted <= 0 || !d.silent(now, h) })
 	least := int64(unbounded)
 	for _, h := range homes {
 		left := h.left()
