@@ -108,7 +108,7 @@ func (o *ownership) expects(r uint16) bool {
 }
 
 // admits reports whether every hash of a share is in an open range.
-func (o *ownership) admits(share *protocol.Share) bool {
+func (o *ownership) admits(share protocol.Share) bool {
 	return o.allOpen(share.Inputs) && o.allOpen(share.Outputs)
 }
 
@@ -222,8 +222,8 @@ func (o *ownership) frozen() bool {
 	}
 	for _, g := range *o.groups {
 		for _, b := range g.batches {
-			for i := 0; i < len(b.Shares) && b.holding > 0; i++ {
-				if b.votes[i] == protocol.Yes && !o.admits(&b.Shares[i]) {
+			for i := 0; i < len(b.votes) && b.holding > 0; i++ {
+				if b.holds(i) && !o.admits(b.Share(i)) {
 					o.Log.Debug("a paused range waits for a held hash")
 					return false
 				}
