@@ -57,6 +57,7 @@ We suspect that late heartbeats pass for a full link, and that the windows' floo
   Released clients are still refused, and in a backlog their questions now get "overloaded" without a place in the log.
 - **A stuck coordinator shut the entrance for all,** since its word of its queue passed for an answer, and the others then had nothing to answer. A second reader found that, and that calls which were lost together were repeated one in a second.
 - **Three times the credit for any stream with no queue** made an overloaded one swing, and 0.94 became 0.89. Only one that has had no queue for two seconds now gets that (0.96).
+- **A provider's streams had equal shares,** so a burst waited on its own stream behind later payments on sixteen others: 2.7 to 3.4 s on thin links, where 1952eb96 took 2.5 to 2.6. They now go by age.
 - **Credit hid the offered load from the shortfall,** so a thin leader stayed. One that has little credit left is now held to its rating.
 - **The shortfall could not go altogether.** A leader that was idle cannot tell a thin link of its own from a rating that is too high ([335](bugs/335-burst-under-a-high-rating.md)). It now needs heartbeats that show a full link.
 - **Holding a second thin leader to the usual load,** so that the leaders scatter (1cd288a9, reverted), made ten elections and waits of 8.9 s. Leaving all but idle leaders to their followers was better.

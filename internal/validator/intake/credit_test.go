@@ -70,3 +70,16 @@ func TestASlowCallersCreditGrowsWhileItIsServedPromptly(t *testing.T) {
 		t.Errorf("after five rounds it may send %d payments", room)
 	}
 }
+
+// A burst waits on the stream that it came by, while the client's later payments use its other streams' credit.
+func TestAProvidersPaymentsGoOldestFirstWhicheverStreamsTheyCameBy(t *testing.T) {
+	a, now := NewAccount(), time.Now()
+	q, home, other := &Queue{interval: modelInterval}, a.NewFlow(), a.NewFlow()
+	for _, f := range []*Flow{home, home, home, other} {
+		now = now.Add(time.Millisecond)
+		q.push(Job{To: 1, bytes: ordinaryBytes, price: 1, Arrived: now, born: now, flow: f})
+	}
+	if next, _ := q.Take(now); len(next.Jobs) != 4 || next.Jobs[3].flow != other {
+		t.Error("the newest payment did not go last")
+	}
+}
