@@ -60,8 +60,8 @@ func (t *Table[R]) Prefetch(records []R) {
 
 // AddAll adds the records that are not there, and sets which those were.
 func (t *Table[R]) AddAll(records []R, added []bool) {
+	next := new(stride)
 	for done := 0; done < len(records); {
-		next := &t.scratch()[0]
 		searches := t.aimAll(next, records[done:])
 		t.compare(searches)
 		t.fetchRoom(next, searches)
