@@ -78,6 +78,8 @@ The aim is 2 ms, so the slices were then halved. **Three things still take a who
 - The table and the shard each run against a model of Go maps, with restarts, crowded buckets, and numbers that wrap.
 - Two readers applied the same entries here and at 1952eb96, and had each open the other's checkpoints. One ran 40 seeds of 320 entries, with growth and long holds. The other ran 32 of 400, with moves, cuts and ranges of 260,000 coins. Every digest was equal.
 - The second found two flipped bits that only the next comparison of digests would have shown: in the part of a remembered slot, and in which shares are unresolved. Both are now reported at once.
+- The trial of a next level adds a field to `Prepare.Code`, and every shard then refused its entries, because `Columns.Read` lacked it. A new field must go in both. `TestWorkIsWhatTheOrdersSay` compares them only at the base level.
+- Scratch space kept in each outcome table made one test, which flips every number that it finds, take 60 times as long. Those tables now keep none.
 
 ## What the next level can do
 
