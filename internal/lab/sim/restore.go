@@ -167,6 +167,9 @@ func (d *disaster) input(survivors map[backup.Group][]*restoring.Survivor) resto
 	for _, group := range slices.SortedFunc(maps.Keys(logs), backup.Group.Compare) {
 		const first = 2 // the index after the origin's
 		committed := logs[group].committed
+		if len(committed) == 0 { // the group was added just now, and has yet to save anything
+			committed = make([]*logEntry, first)
+		}
 		from := first + d.Rand.IntN(max(b.before[group]-first, 0)+1)
 		end := max(b.after[group], first)
 		end += max(d.Rand.IntN(len(committed)-end+1), d.Rand.IntN(len(committed)-end+1))
