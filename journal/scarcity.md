@@ -72,3 +72,23 @@ On the product of 1952eb96 every seed that we ran missed a bound (`kestrel-lab s
 
 A share can pass 1, as when evictions have scattered the leaders over several sites' links.
 The simulator is still kinder than machines: it misses the same bounds, but never settles nothing for seconds.
+
+## With the new control
+
+In the simulator at 03eb597f, `robbed`, `robbed-some`, `overload` and `half-cores` keep their bounds in their tests' seeds. `robbed-two-sites` took 1.22 to 1.58 s in 16 seeds.
+`flood` still fails, at 2.1 s: the four other providers each need about an equal share of what the links carry, and the flooder is given one too.
+
+On real processes, 514d4878 ran `payday` at 170,000 a second with `--site-mbit 1224 --duration 12s --patience 25s`, on 32 threads without IFMA. One run each, and no answer was wrong in those that ended.
+**The host was noisy,** where the baseline's was quiet, so the two do not compare. Later changes to the control were not measured here.
+
+| trouble | longest wait | its bound | elections | cores that the host took, on average and at worst |
+|---|---|---|---|---|
+| `--change restart` | **12.0 s,** and 4.8 s before the change began | 1.2 s | 11 | 3.5, 8.7 |
+| `busy-host`, for 10 s | **1.28 s** | 1.2 s | 0 | 3.6, 5.5 |
+| `robbed-some`, for 30 s | **1.48 s** | 1.2 s | 2 | 1.1, 4.0 |
+| `rotate-authority` beside `two-sites` | **The run had not ended** after 85 s, when we stopped it. | 2 s | not counted | not counted |
+| `half-cores`, for 20 s | 2.2 s; 161,000 settled a second, and then 201,000 | 90%, and no election | 0 | 0.2, 4.3 |
+| `flood`, for 12 s | **6.0 s,** and 23,000 refusals | 1 s, and none | 8 | 1.0, 4.8 |
+
+In the last, all four leaders were evicted as slow 19 s after the flood, while its backlog cleared.
+On one machine, `flood` and `overload` also take cores from the cluster: the generator and the link shaper need 5.6 at the usual load, and then make four or three times as many payments.

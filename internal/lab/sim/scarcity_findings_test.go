@@ -8,10 +8,5 @@ import (
 	"kestrel.example/kestrel/internal/lab/fault"
 )
 
-// These are bug 3300.
-
-func TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds(t *testing.T) {
-	requireBounds(t, fault.RobbedTwoSites, 3)
-}
-
+// Bug 3300.
 func TestAProviderThatFloodsDelaysNoOther(t *testing.T) { requireBounds(t, fault.Flood, 2) }

@@ -41,3 +41,7 @@ func TestAnOverloadedClusterSettlesWhatItsLinksCarry(t *testing.T) {
 func TestAClusterWithHalfItsCoresSettlesWhatTheyCarry(t *testing.T) {
 	requireBounds(t, fault.HalfCores, 2)
 }
+
+func TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds(t *testing.T) {
+	requireBounds(t, fault.RobbedTwoSites, 3)
+}
