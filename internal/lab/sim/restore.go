@@ -29,9 +29,10 @@ import (
 // are the entries that the groups committed, each cut off at random, and its base is made by replaying those.
 
 // A base is an audit, and how many entries each group had committed before it began and after it ended.
+// It goes by logs and not by names, since a group that is called off leaves its name to a later one.
 type base struct {
 	audit         uint64
-	before, after map[backup.Group]int
+	before, after map[*groupLog]int
 }
 
 // The ways in which providers may claim.
@@ -62,10 +63,10 @@ func (d *disaster) logs() map[backup.Group]*groupLog {
 	return d.known
 }
 
-func (d *disaster) committed() map[backup.Group]int {
-	counts := map[backup.Group]int{}
-	for group, log := range d.logs() {
-		counts[group] = len(log.committed)
+func (d *disaster) committed() map[*groupLog]int {
+	counts := map[*groupLog]int{}
+	for _, log := range d.logs() {
+		counts[log] = len(log.committed)
 	}
 	return counts
 }
@@ -167,11 +168,8 @@ func (d *disaster) input(survivors map[backup.Group][]*restoring.Survivor) resto
 	for _, group := range slices.SortedFunc(maps.Keys(logs), backup.Group.Compare) {
 		const first = 2 // the index after the origin's
 		committed := logs[group].committed
-		if len(committed) == 0 { // the group was added just now, and has yet to save anything
-			committed = make([]*logEntry, first)
-		}
-		from := first + d.Rand.IntN(max(b.before[group]-first, 0)+1)
-		end := max(b.after[group], first)
+		from := first + d.Rand.IntN(max(b.before[logs[group]]-first, 0)+1)
+		end := max(b.after[logs[group]], first)
 		end += max(d.Rand.IntN(len(committed)-end+1), d.Rand.IntN(len(committed)-end+1))
 		stored := storage.Origin
 		if end > first {
