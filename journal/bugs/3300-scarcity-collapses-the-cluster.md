@@ -13,4 +13,4 @@ The control takes a slow machine for a full link or for a fault. Windows shrink,
 
 ## The expected failures
 
-They are in `internal/lab/sim/scarcity_findings_test.go`, for the faults that still miss their bounds. [Credit](../credit.md) mended `overload` and `half-cores` in the simulator.
+They are in `internal/lab/sim/scarcity_findings_test.go`, for the faults that still miss their bounds. [Credit](../credit.md) mended `overload` and `half-cores` in the simulator, where only `flood` is left. [Real processes still miss several bounds](../scarcity.md#with-the-new-control).
