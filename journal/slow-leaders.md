@@ -69,6 +69,15 @@ So the dampers have not become one back-off, and the lengths of time in these pa
 
 ## What is left
 
+507faec1 ran `payday` at 170,000 a second on 32 quiet threads, with `--site-mbit 1224 --duration 12s --fault-for 7s`.
+
+| fault | longest wait in three runs, s | aim | why it missed |
+|---|---|---|---|
+| `robbed` | 0.92, 1.03, **3.5** | 1.2 | Eleven leaders of twelve handed over within 0.46 to 0.79 s. One shard's took 6 s, which is not traced. |
+| `robbed-two-sites` | **2.5, 2.6, 2.7** | 2 | The robbed site won none of six shards' elections, but five of six coordinators', and handed those over 0.7 s later. |
+
+A coordinator's follower is only about a tenth busy, so it probably misses the threshold below which speed is ignored. That threshold should not apply in an election. We have not tried that.
+
 Fifteen very noisy machines ran 7cbeaa50, which lacks the later tuning. The step from idle had no election, and `robbed` moved only that machine's groups, in 1.0 s. But `robbed-two-sites` still collapsed:
 
 - The robbed machine won a coordinator's election, and stepped down for "no majority follows" 1.3 s later. So the loop's queue was not the only cause of that.

@@ -18,7 +18,7 @@ Nothing, since it was found too late for a change to leadership to be tested. Th
 
 ## Test
 
-`TestLeadsDoNotKeepReturningToASiteThatLosesOneSizeOfFrame` replays the seed, and is expected to fail.
+`TestLeadsDoNotKeepReturningToASiteThatLosesOneSizeOfFrame` replays the seed. It has passed since the control changed, which may only have changed what the seed does.
 
 ## Later
 

@@ -16,7 +16,7 @@ Nothing, since it was found too late for a fix to be tested.
 
 ## Test
 
-`TestNoisyHostsBuildNoLongBacklog` replays the seed, and is expected to fail.
+`TestNoisyHostsBuildNoLongBacklog` replays the seed. It has passed since the control changed, which may only have changed what the seed does.
 
 ## Later
 
