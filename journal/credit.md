@@ -49,7 +49,8 @@ At 8,000 a second and 80 Mbit/s on six cores, `overload` kept the links nearly f
 A least credit of 8 payments for a stream, in place of 64, cut the refusals there from 72,000 to 17,000.
 
 On fifteen machines, of which six of the nine survivors lost 2.6 to 5.2 of their 8 cores, `robbed-two-sites` at 7cbeaa50 settled 70,000 to 135,000 a second for 85 s, with idle cores and links. Payments waited in the coordinators' queues, so the windows set that pace.
-We suspect that late heartbeats pass for a full link, and that the windows' floor then decays with what is carried.
+We suspected that late heartbeats pass for a full link, and that the windows' floor then decays. But larger windows were worse, and [a profile](where-the-time-goes.md) points to the coordinator's loop.
+On those machines an overload settled 246,000 a second, with no election while it lasted.
 
 ## What failed
 
@@ -61,7 +62,7 @@ We suspect that late heartbeats pass for a full link, and that the windows' floo
 - **Credit hid the offered load from the shortfall,** so a thin leader stayed. One that has little credit left is now held to its rating.
 - **The shortfall could not go altogether.** A leader that was idle cannot tell a thin link of its own from a rating that is too high ([335](bugs/335-burst-under-a-high-rating.md)). It now needs heartbeats that show a full link.
 - **Holding a second thin leader to the usual load,** so that the leaders scatter (1cd288a9, reverted), made ten elections and waits of 8.9 s. Leaving all but idle leaders to their followers was better.
-- **A window fixed by the rating** was not built. It evicted six leaders in the prototype when the rating was 2.7 times too high, and a router overflows before a heartbeat or a socket shows it ([119](bugs/119-burst-evicts-a-shards-leader.md)). So the windows still measure their paths.
+- **A window fixed by the rating** (a5aa7454, reverted) was not run. A least window of 0.4 s of the rating cost 20 evictions on fifteen machines, from the first step of the load. A fixed one evicted six leaders in the prototype when the rating was 2.7 times too high, and a router overflows before a heartbeat or a socket shows it ([119](bugs/119-burst-evicts-a-shards-leader.md)). So the windows still measure their paths.
 
 ## What is left
 
