@@ -816,3 +816,76 @@ The readers judged these from the changes, and ran few of them.
 | `TestALookGoesBesideAMarkThatIsFailing` | An overtaken sale may be doubtful at once, or on its repeat, which the test now makes and checks ([2461](bugs/2461-test-races-a-sale-against-a-look.md)). | As strict: the same times and faults, and neither answer hands anything over. The repeat is a new check. |
 | `TestABurstEvictsNobody` | CI runs it alone on eight cores, and not with three other clusters on twelve. | Its limits, script and load are unchanged. **Its surroundings are easier,** so CI no longer shows a burst on shared cores. The fix of 2420 alone is not shown to pass there. |
 | the three independent plans | CI gives each eight cores, and not five. | Their rate, length, seed and limits are unchanged. Five was below the six that their README asks for. Eight is above it, so **the surroundings are easier.** With the fix of 2400 the failing seeds also passed on five. |
+
+## Since 1952eb96
+
+Each verdict is by a reader who did not write the change, unless it says otherwise.
+
+| test | what changed | second reader's verdict |
+|---|---|---|
+| `TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime` | The oracle is an independent model of maps, not the shard's own one-by-one code. One of two replicas restarts from real checkpoints. Part bits vary. | Stricter. Same 60 seeds and floor on each vote. |
+| `oneByOne`, `resolveOneByOne` | Deleted with the lock map; `plainShard` takes their place. | Stricter. |
+| `TestCompareAgreesWithItsPortableForm` | New bucket and routine; also compares parity. | As strict. Same 10,000 rounds. |
+| `TestGrowsChurnsAndShrinksInLevelMemory` | At most 37.7 bytes a record, from 36.7. | **Looser**, by the design's real cost of a byte a coin. Sizing still allows 42. Acceptable if it is stated as a trade. |
+| `TestLayoutFitsCacheLines` | A bucket is exactly 2 lines and a part 4. | Went with the layout; as strict of the new one. |
+| `TestSwapAtTheVoteAgainstAModel` | One check of decoding moved into `restarted`, which panics and also demands that the set fits. | As strict. |
+| `TestCarelessOrdersGiveWhatTheFirstReleaseGave`, `carelessOrders` | No empty shares, which every release refuses earlier; a new digest. | As strict. The reader ran the new test at bccdaaf2 and 1952eb96: both give cd4acd7dbc1279f2. |
+| `FuzzOrders`, `FuzzCheckpoint` | They also resume, and the first compares the digest. | Stricter. |
+| `TestColumnsGiveTheResultsOfOneRecordAtATime` | Locks and keeps, since RemoveAll is gone. | As strict. |
+| `TestASwapThatCannotBeUndoneReportsDamage`, `TestLookingForAFlippedRecordThatWasPackedFindsNothing`, `TestAnyNumberOfWorkersLoadsTheSameSet`, `TestMapAgreesWithGosOwnAsItGrowsAndShrinks` | New names of calls. | As strict. |
+| `TestNoPayerGrowsAFullShardBySplittingElsewhere` | An expected failure, now ordinary, with `MergeBytes: 1` and four more cases. | **Narrower.** Its old set-up had default limits, under which a full shard still takes 16 MiB of merges. It shows that growth is bounded; no test has the default. |
+| The shard's refitted planted bugs | Each still plants the fault that it names, and names the same test. trap01, both trap04 and trap07 also silence the table's own damage check, so the story must catch them. trap01 now plants only a repeat that is adjacent. `column-ignores-a-lock` now plants the locking of a staged coin, and `index-is-not-checked` the skipped parity, since those are the new mechanisms. | As strict. `.ci/run planted` on shard and table passed. |
+| `TestQuantiles` | The last bound is 32 s, not 4 s. | As strict: the same assertion, of the new bound. |
+| `writeLog`, `drawCommand` | 24 runs, half with the later verbs. They only write a fixture. | No check is changed. |
+| `TestAnOperatorLearnsWhatBecameOfAPayment` | Every stage of every role but `core`, from a validator's four. | Stricter. Its message still says "no validator". |
+| `TestTheBackupsOfTheSecondReleaseAreRestored` | Split into two tests with the body in `wantTheBackupToRestore`. The bank's check now depends on the archive having a hotel. | As strict. 1bac1a95.tar.xz has a hotel, so that check still runs. |
+| `TestTheSecondReleaseIsAClientOfANewCluster` | Body moved to `wantAClient`. | As strict: same numbers. |
+| `TestTheSecondReleaseIsUpgradedOneSiteAtATime` | Body moved to `wantARollingUpgrade`. | As strict: same numbers. |
+| The restore's tests that used `wholeSupply`, `TestPlanChangesNothingAndBuildChecksWhatItIsGiven`, `TestNoBuildLeavesOutASuccessionThatWasSeenConfirmed`, `TestTheRestoresCommandsWorkAfterARotationOfTheAuthority`, `TestAnUpgradeCanBeRolledBackAfterARestore`, `restorer.build`, the drill's operator | They give `--redeemed` and `--issuer`. | As strict. Each refusal still names its own reason, or differs from a passing build in that alone. `independent` copies the issuer from the plan, so it does not test that comparison. |
+| `TestALostMintHidesNoLostRedeem`, `TestABuildNoticesALostSuccession` | New words of a refusal. | As strict. |
+| `TestTheSupplyAloneShowsAFirstRedeemThatIsLostBesideAMint`, `TestABuildNoticesASuccessionThatCameWhollyAfterTheBackup` | Now ordinary; flag left out, and true figure. | As strict. |
+| `TestAStoreThatLacksAShardWhichCameAndWentDoesNotVerify` | Now ordinary; checks words and the build. | Stricter. |
+| `TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead` | Now ordinary; demands a refusal, then the old bound on both sides. Log time is the true time, so the lead is larger. | As strict: no plan with a false lead passes unasked. A lead under a window is not tested; it only delays the opening. |
+| `backUp`, `TestABackupFollowsAChangingClusterAndRaisesItsAlarms`, `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn`, `archivist.start`, the drill, `hosts_test.sh` | They give `--mount-point /`. | As strict; two more refusals. |
+| `TestVerifyFindsWhatAStolenNodeHasPutInABase`, `TestAPruningThatOvertakesVerifyIsNotDamageAndHidesNone`, `dripping.open` | A nil field; a pointer. | No change of meaning. |
+| `TestTrapB11AClusterThatHasChangedIsRestoredTwice` | Admission window of 60 s, from 300. | Same load, faults and checks, and it was passing. A second restore is no longer drilled at the default window. Acceptable. |
+| `TestOnlyThreeSitesShowThatAClockIsBehind` (the reader's own change) | Also demands that the lead is known. | Stricter; not judged by another. |
+| `TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks` | Gone. Replaced by `TestADefaultJournalThatFailsStopsOnlyItsOwnPaymentsAndOnlyUntilItIsMended`. | Sound. It demanded bug 900 (a confirmation that no journal has). The replacement fails on the old code. |
+| `TestAProgramWithNoHomeStillPays` | Gone. Replaced by `TestAProgramWithNoHomeSendsOnlyWhatIsKept`. | Sound. It demanded bug 900. The replacement fails on the old code, and keeps three ways to pay. The changelog has the upgrade step. |
+| `TestAFieldWhoseZeroIsValidMayBeLeftOut` | Renamed `TestAnAuthorityCoinsValueMayBeLeftOut`; its questions give index and key version. | Sound. Leaving those out is bug 847. The assertion is the same, and the Go client's zeroes have their own test. |
+| `TestAQuestionThatLacksItsIndexIsNotAnsweredAbsent` | From an expected failure to an ordinary test; 2 assertions from 3. | Stricter. The one that went was a `must` around reading the body. It demands the refusal, for three forms, and fails without it. |
+| `TestASplitTotalShowsUnderAnyColumnOfText` | Lost the 3 that the list with `miles` had to pay. | Stricter. That list must now be refused (bug 1433). It fails on the old code. |
+| `TestSoundListsThatResembleSlipsAreRead` | Four lists moved to a test of refusals; three added. | Sound. The four have the same bytes as a split amount (bug 831), and all four are in the new test. |
+| `TestAmountsThatAreSplitInEveryLineAreRefused` | An ordinary test, with more lists. | Stricter. It fails on the old code. |
+| `TestATotalOrAColumnOfWordsShowsASplitAmount` | Two lists are refused at line 2, and not at the total. | As strict. A split total alone is still tried. |
+| `TestAQuestionThatLacksItsKeyVersionIsNotAnsweredAbsent` | A refusal in place of "try again". | Stricter. It fails without the refusal. |
+| `TestAFormerIssuerIsNotPaidByAWalletThatWasNeverToldTheLineage` | An ordinary test; its fake cluster says that the lineage is unknown. | Sound. The client's part has its own test, and I saw the two work together on real processes. It fails on the old code. |
+| `TestAProgramsEditedCopyOfAnUnfinishedListIsRefused` | A list with one line in common is paid after the first is finished, and not before. | Sound. Before is bug 1004. The refusals and the balance are the same. |
+| `TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated` | The second list stays refused until the first is repeated. | Stricter. The balances are the same. |
+| `fakeSite`, `payAList`, the fuzz target of `api.Coin`, planted `a-corrected-list-pays-again` | Added fields, an added step, pointers, a refitted patch. | As strict. |
+| `TestGateFindsAnOverloadThatHasAGapEverySecond`, `TestGateKeepsAGroupBusyAndItsQueueShort`, `TestGateKeepsGoodputWhenCapacityIsUnsteady`, `TestGateOpensWhenOverloadEndsOnAPathThatHasGrown`, `TestGateRefusesNothingOnALongPath`, `TestGateRefusesNothingWhileAGroupReachesItsSpeed`, `TestGateRefusesNothingWhileALateLeaderIsReplaced`, `TestGateRefusesOverloadButNotABacklog`, `TestGateTakesNoOtherTroubleForOverload`, `tell`, `TestAQueueThatGrowsIsOverloadedThoughItsLeaderIsGatheringSpeed` | Gone. | Right. They drove only the gate and the queue's `Verdict`, which are deleted. Credit has unit tests, and the simulator's `overload` and `half-cores` judge it from outside. |
+| `TestOnlyTheGroupThatFallsBehindIsSpared`, `TestAQueueForOneShardHasNoOtherPaymentRefused` | Gone, with `Shed`. | The mechanism is gone, but **the product is weaker**: a slow group now slows all payments (bug 3002). A coordinator that settled nothing also stopped the others; that is mended, and `TestACoordinatorThatSettlesNothingDelaysOnlyItsOwnPayments` guards it. With slow disks at three replicas of one group, others' payments waited about as long as before (1.6 s against 2.3 for a coordinator; 6.8 against 6.2 for a shard). |
+| `TestALeaderWhoseProcessorCannotTakeInTheUsualLoadFallsShort`, `TestALineThatEmptiesBetweenBatchesIsNoShortfall`, `TestTheUsualLoadIsDiscountedToo`, `TestALeaderThatIsFallingShortLeavesWithItsShards` | Gone. | Right. They called `Received` and `Forgive`, of the deleted shortfall for processors and shards. The outside tests of a starved leader are unchanged. |
+| `TestCoordinatorsOverloadFallsOnTheBusiestProvider` | Room is 550 jobs a second of credit, not a share of 0.5. It runs 10 s, not 5. | Acceptable for a unit test of a replaced mechanism. The room is the same, and the modest provider is judged for longer. The flood's ratio now leaves out the first 5 s. |
+| `TestOverloadedCoordinatorIsSparedBeforeSignatures` | The fake core refuses by `EarlyRefusal`, not by a share of 100%. | As strict: the same assertions. |
+| `burst` | Its body became `surge`. | As strict: the same 20 steps of the same load. |
+| `impose` | Its loops moved into two functions. | As strict: the same numbers. |
+| `play` | Its body moved into `playThrough`. The numbers gained are of other functions of that name. | As strict: the same steps and bounds. |
+| `blamedAfter`, `TestAWholeBacklogThatComesAtOnceUnseatsNoNewLeader` | `Short` is now a bool, and the rig has heartbeats. | As strict. No limit changed. |
+| `TestNoFlippedBitOfAPathStopsPayments`, `TestAFlippedBitInTheBytesInFlightStopsNoPayments` | A hand-over no longer excuses waiting payments. | Stricter. |
+| `TestABurstOfNewWorkGetsAThirdOfABusyLoop` | `LineOf` replaces `IsNewWork`. | As strict. |
+| The tests that use `newTimedGroup` | Their stand-in processor reports no speed. | As strict: eviction must pass with no help from the new rule. |
+| `TestAWeakSiteIsNotHandedTheLeadAgain`, `TestLeadsDoNotKeepReturningToASiteThatLosesOneSizeOfFrame`, `TestNoisyHostsBuildNoLongBacklog` | Expected failures became ordinary tests. | Stricter. The last two are single seeds that any change may move, so they do not show that 2062 and 2560 are mended. |
+| Planted `starved-leader-hides-behind-its-line`, `starved-shards-wait-for-their-own-verdict` | Gone. | They went with the shortfall for processors, but no planted bug covered its successor. `slow-machine-keeps-the-lead` now does, and is caught. The line that takes a thin site's shards along remains, with no planted bug. |
+| Planted `leader-that-reaches-no-shard-stays`, `new-work-crowds-out-the-log`, `shortfall-is-not-counted`, `silent-shard-is-a-shortfall` | Refitted to the new text. | The same fault and the same test. |
+| Planted `silent-shard-keeps-its-leader` | It now deletes the blame of shards altogether. | The same fault and test. It also removes the blame after a shortfall, so it is slightly easier to catch. |
+| The simulator's model (`world`, `sim/gateway.go`) | Three lines for a busy node, a measure of speed, and credit at the gateway. | It follows the product, and no invariant or bound changed. It is slightly kinder than a real node: all finished background work goes first, and each line has its own bound. It showed neither the chase of speed nor the need for the allowance for noise, which real processes did. |
+| About 360 tests moved behind `long \|\| tooling` | Build tags. | As strict. By the CI planner's own list at about 08:48, every test that still exists has the same runs with and without the race detector, but for expected failures that became ordinary. A plain `go test ./...` runs fewer. |
+| Steps `sim` and `waits` | 400 seeds at the newest level and 80 below, for 160 and 320. `waits` runs at both. | The same 480 seeds and checks. The older levels get a quarter of what they had. |
+| `failedSeeds` (planted) | One seed to a process, remembered seeds first. | As strict: the same counts among the same first seeds, each checked against the sound program. |
+| The independent plans | Five cores again, from eight. | Stricter. |
+| `TestTwoSitesAreLostBesideARobbedMachineInUnderTwoSeconds`, `TestAnOverloadedClusterSettlesWhatItsLinksCarry`, `TestAClusterWithHalfItsCoresSettlesWhatTheyCarry` | Expected failures became ordinary tests, unchanged. | Stricter. |
+| `committed` (lab/sim/restore.go) | The simulator's backups count entries by log, and not by a group's name. | As strict, by reading. A name can pass to a later group, and no check changed. |
+| The independent plans `overwritten`, `resynced`, `spare,unseen` | 8e14bf04: five cores became eight | It was laxer: a return of two sites fills five cores (bug 2400). **Restored to five.** With 2400 mended, its journal has six runs on five cores at 0.7 to 1.4 s, two of them the whole plan with the seeds that had failed. I have three cores, and did not run them. |
+| `TestABurstEvictsNobody` | 8e14bf04: eight cores of its own, in place of twelve shared with three clusters | It is laxer: the same limits, with more processor. **Not restored, and cannot be until the new control gives it slack.** On three cores (its old share) of a crowded machine, at 8009f345, two runs gave 2.61 s, and 3.91 s with three elections, against 3 s. To restore it, delete `apart` in `internal/lab/ci/steps.go`. |
+| `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, `liveAndDie`, `victim` | a02e1368: a life waits for its share of 25 answers | As strict on safety, laxer on speed. **Restored without the race detector** (step `long`): lives go by the clock, and three runs confirmed 226 to 302 payments of the 100 needed, with 7 to 11 merges. **Not restored with the detector** (step `race`): the old form made 143 and 116 payments and exactly the one merge that it needs, in both runs on three crowded cores, so it would fail by chance. The power test demands no amount of work, so waiting only gives it more to check. |

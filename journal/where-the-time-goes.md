@@ -48,20 +48,20 @@ Quantiles of stages are interpolated within buckets.
 
 | of a machine | median | 90% | last |
 |---|---|---|---|
-| computing, % | 10.1 | 18.7 | 20.7 (node10) |
-| in the kernel, mostly sending, % | 13.2 | 16.3 | 16.9 (node10) |
-| waiting for the disk, % | 1.2 | 2.0 | 3.0 (node14) |
-| taken by its host, % | 15.7 | 37.8 | 63.0 (node14) |
-| idle, waiting for messages, % | 54.7 | 79.4 | 80.1 (node1) |
-| its worst node's loop was held up, % | 0.4 | 2.9 | 4.3 (node14) |
-| sent, Mbit/s | 97.0 | 354.0 | 527.5 (node4) |
+| computing, % | 10.1 | 18.7 | 20.7 (c3) |
+| in the kernel, mostly sending, % | 13.2 | 16.3 | 16.9 (c3) |
+| waiting for the disk, % | 1.2 | 2.0 | 3.0 (d3) |
+| taken by its host, % | 15.7 | 37.8 | 63.0 (d3) |
+| idle, waiting for messages, % | 54.7 | 79.4 | 80.1 (a2) |
+| its worst node's loop was held up, % | 0.4 | 2.9 | 4.3 (d3) |
+| sent, Mbit/s | 97.0 | 354.0 | 527.5 (b1) |
 
 **The machines mostly waited.** The median one computed for a tenth of the time, and was idle for over half. So the first thing to change is how they coordinate.
 
 - **The typical payment** spends about 120 ms on wires: 40 to the leader and back, 45 for the shard's majority, 20 for its witness, and the second site. It spends 35 waiting for its validator's
   batch, 20 to 40 for the coordinator's, and about 40 between the coordinator and a shard's log, at one site. The rest is stamps, disks and lost packets.
 - **The slowest 1%** all came due in the first five seconds, and waited at `start`. From idle, the first two seconds settled only 100,000 each, and at 1.6 s blame moved seven groups away from a sound site.
-- **The last nodes were slower machines.** The host of node14 took 63% of its time. Site d's checker ran there, so that site's stamps took 75 ms and not 10. Nothing moved that work elsewhere.
+- **The last nodes were slower machines.** The host of d3 took 63% of its time. Site d's checker ran there, so that site's stamps took 75 ms and not 10. Nothing moved that work elsewhere.
   The replicas with the slowest applies and syncs were at the same site.
 - The generators were up to 372 ms late, and 8 ms at the 99th percentile.
 
@@ -132,6 +132,27 @@ The median machine computed for 9% of the time, spent 12% in the kernel and 1% w
   Probably cold connections cannot take that much at once. It did settle 200,000 to 270,000 a second for much of the time with two sites lost, where the others managed 100,000 to 200,000. So a larger window may pay once lateness evicts nobody.
 - **That a slow new leader was the whole cause.** In the first two runs the robbed machine won an election and then stepped down for "no majority follows", as before. In the last it did not win, and the backlog still grew.
 
+## On one quiet machine
+
+1952eb96 and 9eb01d63 took turns on a 32-thread EPYC without IFMA, with `payday` at 170,000 a second and links of 1,224 Mbit/s. Each used its own benchmark, and the newer one adds about 4 ms less of [its own delay](rig-delay.md).
+No answer was wrong, no payment took two seconds, and every audit balanced. The host took 2 to 3 cores from the first run of 1952eb96, and at most 0.1 from the others.
+
+| | 1952eb96 | 9eb01d63 |
+|---|---|---|
+| no fault: p50, ms | 838, 242, 240 | 230, 229, 230 |
+| p99 | 1,574, 474, 608 | 461, 384, 442 |
+| server CPU, µs | 88.4, 61.5, 63.8 | 66.9, 63.7, 65.5 |
+| of which shards | 23.4, 16.7, 17.1 | 15.5, 14.8, 15.2 |
+| validators | 26.3, 18.6, 19.5 | 22.2, 21.0, 21.7 |
+| coordinators | 21.8, 13.9, 14.4 | 15.4, 14.6, 15.0 |
+| checkers | 16.0, 11.9, 12.3 | 13.1, 12.7, 13.0 |
+| `two-sites`: longest wait, ms | 1,294, 1,393, 1,447 | 1,476, 1,230, 1,129 |
+| `--change restart`: longest wait | 1,154, 867, 748 | 1,184, 797, 880 |
+
+**The total CPU did not fall.** Shards gained 2 µs, validators lost 2.5, and coordinators and checkers 0.7 each. The checker's work did not change, so perhaps 5% of each figure is the new generator's share of the same cores.
+We have not separated the rest among credit, the timing of stages and the rig. So the cost of measuring, which should be under 1%, is not shown.
+The product now has 276 lengths of time, where it had 258.
+
 ## How the stages are measured
 
 Every node keeps a histogram for each of its stages, and reports it with the waits that have not ended yet. [The operating page](../docs/operating.md) lists them.
@@ -140,6 +161,6 @@ Every node keeps a histogram for each of its stages, and reports it with the wai
   overlap: the coordinator's own log runs beside the shards'.
 - **Waits that are still open** count only where they raise a figure. Counting all of them lowered the median of a sound cluster, since most have only just begun.
 - **`core` is how late a loop comes to its next step.** The kernel's run-queue delay would miss a stopped process and a host that takes the core. This shows all three, and a loop that is too busy, without telling them apart.
-  It understates a host that steals in slices of under 4 ms: node14 lost 63% and showed 4%. Its `apply` and `disk` were two to five times the median's.
+  It understates a host that steals in slices of under 4 ms: d3 lost 63% and showed 4%. Its `apply` and `disk` were two to five times the median's.
 - The validator used to time a whole call by its first answer, which is the quickest. It now times each payment, for one more reading of the clock.
 - The status's level does not depend on any of this. A slow cluster is still `healthy`, and the status now says why it is slow.
