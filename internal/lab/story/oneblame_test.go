@@ -23,3 +23,21 @@ func TestUnderLoadAShardThatGetsNoOrdersTakesNoOtherAlong(t *testing.T) {
 		t.Error("the shard that gets no orders has kept its leader")
 	}
 }
+
+// Bug 3100. That replica says that its group has no leader, which would excuse the source.
+func TestASourceThatLosesItsChunksMakesWayThoughAReplicaOfTheDestinationIsCutOff(t *testing.T) {
+	r, cutOff := newGatheredCluster(t), shardNumber(third).At(0)
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		kind := protocol.KindOf(frame)
+		if kind.IsRaft() {
+			return from != cutOff && to != cutOff
+		}
+		return from != shardNumber(right).At(leadingSite) || to.Role != protocol.Shard || kind == protocol.KindProbe
+	}
+	r.World.Run(time.Second)
+	before := r.termOf(protocol.Shard, right)
+	r.beginDrain()
+	if !r.RunUntil(20*time.Second, func() bool { return r.termOf(protocol.Shard, right) > before }) {
+		t.Error("the source has kept its leader")
+	}
+}

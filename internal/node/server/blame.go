@@ -103,10 +103,13 @@ func (s *Server) notePassedBack(frame []byte) {
 }
 
 func (s *Server) takeBlame(from protocol.Node, blamedTerm uint64) {
-	switch _, term, led := s.replica.Leader(); {
+	switch leader, term, led := s.replica.Leader(); {
 	case blamedTerm != 0 && blamedTerm < term: // that leader has gone
 	case !led && from.Role == s.Self.Role:
 		s.sendDirect(from, &protocol.Leading{Site: s.Self.Site})
+	case from.Role == s.Self.Role:
+		s.sendDirect(from, &protocol.Leading{Site: leader, Term: term})
+		s.replica.Blame()
 	case from.Role == protocol.Coordinator && s.Self.Role == protocol.Shard:
 		if s.halfBlame(from.Group) {
 			s.replica.Blame()
@@ -140,8 +143,11 @@ func (s *Server) halfBlame(from uint16) bool {
 }
 
 // takeExcuse notes that a group of our role has no leader. Its replica at our own site may merely share our fault.
+// One at another site may be cut off from its peers, so a replica that does hear a leader outweighs it.
 func (s *Server) takeExcuse(from protocol.Node, m *protocol.Leading) {
-	if m.Term == 0 && from.Site != s.Self.Site {
+	if m.Term != 0 {
+		s.excusedUntil, s.refutedUntil = 0, s.env.Now()+timing.Repeat
+	} else if from.Site != s.Self.Site && s.env.Now() >= s.refutedUntil {
 		s.excusedUntil = s.env.Now() + timing.GiveUp
 	}
 }

@@ -54,3 +54,18 @@ func TestAShardIsBlamedOnlyByHalfOfItsCoordinatorsAtOnce(t *testing.T) {
 		t.Error("one of three that have payments for it is enough")
 	}
 }
+
+// Bug 3100.
+func TestAReplicaThatIsCutOffFromItsLeaderIsNoExcuse(t *testing.T) {
+	clock := &setClock{now: time.Minute}
+	s, cutOff, led := &Server{env: env.NewSender(clock)}, protocol.Node{Site: 1}, protocol.Node{Site: 2}
+	s.takeExcuse(cutOff, &protocol.Leading{Site: 1})
+	s.takeExcuse(led, &protocol.Leading{Site: 3, Term: 7})
+	if s.takeExcuse(cutOff, &protocol.Leading{Site: 1}); clock.now < s.excusedUntil {
+		t.Error("the group has a leader, and yet excuses us")
+	}
+	clock.now += time.Second
+	if s.takeExcuse(cutOff, &protocol.Leading{Site: 1}); clock.now >= s.excusedUntil {
+		t.Error("nobody hears a leader any more, and yet we are not excused")
+	}
+}
