@@ -600,6 +600,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [3000](3000-lateness-repeats-work.md) | Lateness alone repeats work | mended |
 | [3001](3001-new-payments-starve-old-ones.md) | New payments starve those of a failover | mended |
 | [3002](3002-limits-of-credit.md) | The limits of credit | open |
+| [3100](3100-a-cut-off-replica-excuses-a-faulty-leader.md) | A replica that is cut off excuses another group's faulty leader | mended |
 | [3300](3300-scarcity-collapses-the-cluster.md) | A slow machine or too much load is answered with less work and with elections | open |
 | [3301](3301-the-step-from-idle-moves-sound-leaders.md) | A step from idle to the peak can move sound leaders | open |
 | [3400](3400-null-makes-a-choice.md) | `"dryRun": null` pays the list | mended |
