@@ -29,7 +29,7 @@ const (
 	// trialEvery is how often a checker that is late, but at work, has one of its requests copied. It delays no copy by more than that.
 	trialEvery = timing.Repeat
 	// giveUpAfter is how long a request may take in all, beyond two round trips to the checker that it went to first.
-	giveUpAfter = 8 * timing.Failover
+	giveUpAfter = timing.Failover
 	// A checker is pinged at busyPings while it is unknown, or better than the one in use, and otherwise at quietPings, which keeps its link open.
 	busyPings, quietPings = timing.Repeat, timing.Recover / 2
 	// calmTime is how long a better checker must have been prompt before it is used again.
