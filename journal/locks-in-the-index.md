@@ -94,3 +94,19 @@ Reading then copies nothing, which by the profile saves about a tenth. The shard
 - The simulator and the stories flip bits through `table.Table`, and need another way in.
 
 A replica with that table cannot write blobs for 1952eb96. So that upgrade takes one stop of all nodes, or both tables for a release.
+
+## Rivals
+
+Each rival's look-up scans the open batches, so we timed `kestrel-lab bench --local --workload conflict --rate 100000 --duration 10s`, with seeds 4000 to 4002, in turn on 32 threads.
+**The host took 2 to 10 of those threads,** and 0a6170eb also has credit and the new rules for leaders. So the runs show that rivals have not become much dearer, but not what the table gained. Every audit balanced.
+
+| | 1952eb96 | 0a6170eb |
+|---|---|---|
+| shards' µs a payment | 33.0, 27.4, 25.5 | 22.7, 25.6, 24.2 |
+| all servers' | 198, 113, 100 | 98, 102, 98 |
+| p99, ms | 21,094, 2,931, 2,240 | 531, 765, 518 |
+| the rivals' p99, ms | 17,920, 3,213, 2,752 | 909, 1,165, 771 |
+| "try again" | 1,166,998, 236,473, 0 | 0, 0, 0 |
+| cores that the host took; in the worst second | 6.5, 9.6, 6.6; 15, 13, 17 | 6.4, 9.7, 2.4; 8, 11, 13 |
+
+The first run of 1952eb96 collapsed, with 23 elections. That release met the worse second in each pair, so its waits are no fair comparison.
