@@ -52,6 +52,7 @@ None of these was traced or mended. The guarantees let payments wait on machines
 - **Run 7 collapsed under a load that it had been carrying.** It settled about 1,500 a second before and during the fault. Once the two sites returned, it settled 0 to 560 a second for over a minute, with up to 13,900 answers of "try again" a second, and at times no leader.
   79,929 payments were unanswered after 45 s. Payments were verified 4.4 times and stamped 6.0 times, so repeated work is the suspect. It recovered by itself, and the drain ended after 105 s. The load average rose from 111 to 153 meanwhile.
   The old release did better in both of its runs, as the table shows. Runs 10 and 11 ran side by side, and each release ran once on each set of cores. Two runs each on a noisy machine are no proof, but **this looks like a regression.** No answer was wrong.
+  Later runs found that 1952eb96 collapses too, and traced one cause: [bug 4000](bugs/4000-late-stamps-keep-a-starved-cluster-down.md).
 
   | run | release | longest wait | over 2 s | "try again" | load average at the sites' return |
   |---|---|---|---|---|---|

@@ -46,7 +46,7 @@ They are from an otherwise idle EPYC virtual machine of 32 threads, whose host w
 | all servers' | 78.1, 68.3, 70.9 | 68.6, 68.7, 66.3 | |
 | p99, ms | 634, 413, 397 | 395, 346, 410 | |
 
-The price is a byte a coin, since buckets are at most 82% full where the cuckoo index reached 95%. We did not measure a whole process with 100 million coins, nor `conflict`, nor the largest payments.
+The price is a byte a coin, since buckets are at most 82% full where the cuckoo index reached 95%. We did not measure a whole process with 100 million coins, nor the largest payments. `conflict` is [below](#rivals).
 
 These steps were timed on a crowded machine, with the programs sharing one core, once each. They are ratios to 1952eb96 in the same run.
 
