@@ -33,28 +33,28 @@ func (t turn) payInACrowd(dues []Moment, skip func()) {
 		d.signer = signCheaply
 		payments = append(payments, t.prepare(ordinary, due, d))
 	}
-	if t.settleTogether(payments, firstPause); len(payments) > 0 {
+	if t.settleTogether(payments, firstPause, 0); len(payments) > 0 {
 		t.keep(payments[0])
 	}
 }
 
 // settleTogether is like settle and conclude, for payments that share a stream, a timer and a goroutine.
-func (t turn) settleTogether(payments []*payment, pause time.Duration) {
+func (t turn) settleTogether(payments []*payment, pause time.Duration, avoided siteSet) {
 	var retries sync.WaitGroup
 	defer retries.Wait()
 	var refused []*payment
 	retry := func() {
-		if again := refused; len(again) > 0 {
+		if again, avoided := refused, avoided; len(again) > 0 {
 			refused = nil
 			retries.Go(func() {
 				if sleep(t.ctx, jitter(pause)) {
-					t.settleTogether(again, min(2*pause, longestPause))
+					t.settleTogether(again, min(2*pause, longestPause), avoided)
 				}
 			})
 		}
 	}
 	defer retry()
-	s, asked, replies := t.next(), now(), make(chan reply, len(payments))
+	s, asked, replies := t.nextAvoiding(avoided), now(), make(chan reply, len(payments))
 	open := make(map[*payment]bool, len(payments))
 	for _, p := range payments {
 		if open[p] = true; !s.offer(sending{p, asked, replies}) {
@@ -67,7 +67,7 @@ func (t turn) settleTogether(payments []*payment, pause time.Duration) {
 			if delete(open, r.payment); endsRetries(r.reason) {
 				t.conclude(r.payment, r.reason)
 			} else {
-				refused = append(refused, r.payment)
+				refused, avoided = append(refused, r.payment), avoided|s.avoidedAfter(r.reason)
 			}
 		case <-looks:
 			if s.hopeless(asked) {

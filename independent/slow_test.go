@@ -45,13 +45,38 @@ func TestTheStatusInCalmWaitsForALateFirstSample(t *testing.T) {
 func TestAStreamIsUsedSoonAfterItIsHeardAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &client{ctx: t.Context()}
-		s := &stream{anyFinal: &c.anyFinal}
+		s := &stream{validator: &validator{site: 'a'}, anyFinal: &c.anyFinal}
 		s.lastHeard.Store(int64(now() - second))
 		c.current.Store(&[]*stream{s})
 		from := time.Now()
 		time.AfterFunc(time.Millisecond, func() { s.lastHeard.Store(int64(now() + second)) })
 		if c.next(); time.Since(from) > 50*time.Millisecond {
 			t.Errorf("a payment waited %v for a stream that was heard after a millisecond", time.Since(from))
+		}
+	})
+}
+
+func TestAPaymentGoesElsewhereAfterUnavailableIfItCan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, streams := &client{ctx: t.Context()}, []*stream{}
+		for _, site := range []byte("abc") {
+			s := &stream{validator: &validator{site: site}, anyFinal: &c.anyFinal}
+			s.lastHeard.Store(int64(now()))
+			streams = append(streams, s)
+		}
+		c.current.Store(&streams)
+		avoided := streams[0].avoidedAfter("UNAVAILABLE") | streams[1].avoidedAfter("UNAVAILABLE") | streams[2].avoidedAfter("OVERLOADED")
+		tried := map[byte]bool{}
+		for range 6 {
+			if s := c.nextAvoiding(avoided); s.site != 'c' {
+				t.Errorf("it went back to site %c", s.site)
+			}
+		}
+		for range 6 {
+			tried[c.nextAvoiding(avoided|streams[2].siteSet()).site] = true
+		}
+		if len(tried) != len(streams) {
+			t.Errorf("once every site had refused it, it tried %d of them", len(tried))
 		}
 	})
 }

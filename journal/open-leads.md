@@ -17,7 +17,6 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - Go 1.26's race detector [can crash](ci.md#the-race-detector-aborts) in a test. Go 1.27 mends that, and needs a full round of tests.
 - A job's ten-second waits go by the wall clock of the map's leader, so a new leader with a wrong clock may skip one. Calling off `add-validator` may remove a site's last ready validator.
 - Seen once, on busy cores: the status said that payments were being refused just after a drain beside two wrong clocks. A move beside the loss of two sites once cost 2.9 s while the disk was busy.
-- The independent check's client can pick cut sites five or six times running, with a doubling pause. By a rough model, that misses two seconds in one cut of two sites in a hundred (2400).
 - A path whose round trip stays 20 ms over its least, with no queue, would keep a busy node from padding (2420). Just after two paused sites resume, the status may name broken ways for a second (2400).
 - Beside a lost or damaged disk the simulator's operator vouches within a second, even if three others are proven. That would hide a replica with anchors in memory that is needlessly unproven (2063).
 

@@ -30,7 +30,7 @@ Six cores in place of five gave 1.9 s, still with elections. A relay that joined
 
 ## Also seen
 
-In the first second of a cut, the check's own client may pick the cut sites five times running, and doubles its pause each time. One payment took 1.7 s so, though every answer came promptly. That is not mended.
+In the first second of a cut, the check's own client may pick the cut sites five times running, and doubles its pause each time. One payment took 1.7 s so, though every answer came promptly. That is [bug 4100](4100-the-checks-client-returns-to-a-cut-site.md).
 
 ## Tests
 
