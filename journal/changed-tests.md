@@ -849,7 +849,7 @@ Each verdict is by a reader who did not write the change, unless it says otherwi
 | `backUp`, `TestABackupFollowsAChangingClusterAndRaisesItsAlarms`, `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn`, `archivist.start`, the drill, `hosts_test.sh` | They give `--mount-point /`. | As strict; two more refusals. |
 | `TestVerifyFindsWhatAStolenNodeHasPutInABase`, `TestAPruningThatOvertakesVerifyIsNotDamageAndHidesNone`, `dripping.open` | A nil field; a pointer. | No change of meaning. |
 | `TestTrapB11AClusterThatHasChangedIsRestoredTwice` | Admission window of 60 s, from 300. | Same load, faults and checks, and it was passing. A second restore is no longer drilled at the default window. Acceptable. |
-| `TestOnlyThreeSitesShowThatAClockIsBehind` (the reader's own change) | Also demands that the lead is known. | Stricter; not judged by another. |
+| `TestOnlyThreeSitesShowThatAClockIsBehind` (the reader's own change) | Also demands that the lead is known. | Stricter, by a third reader: the set-up and the three leads are unchanged. |
 | `TestADefaultJournalThatFailsStopsNoPaymentAndSaysWhatItLacks` | Gone. Replaced by `TestADefaultJournalThatFailsStopsOnlyItsOwnPaymentsAndOnlyUntilItIsMended`. | Sound. It demanded bug 900 (a confirmation that no journal has). The replacement fails on the old code. |
 | `TestAProgramWithNoHomeStillPays` | Gone. Replaced by `TestAProgramWithNoHomeSendsOnlyWhatIsKept`. | Sound. It demanded bug 900. The replacement fails on the old code, and keeps three ways to pay. The changelog has the upgrade step. |
 | `TestAFieldWhoseZeroIsValidMayBeLeftOut` | Renamed `TestAnAuthorityCoinsValueMayBeLeftOut`; its questions give index and key version. | Sound. Leaving those out is bug 847. The assertion is the same, and the Go client's zeroes have their own test. |
@@ -889,3 +889,4 @@ Each verdict is by a reader who did not write the change, unless it says otherwi
 | The independent plans `overwritten`, `resynced`, `spare,unseen` | 8e14bf04: five cores became eight | It was laxer: a return of two sites fills five cores (bug 2400). **Restored to five.** With 2400 mended, its journal has six runs on five cores at 0.7 to 1.4 s, two of them the whole plan with the seeds that had failed. I have three cores, and did not run them. |
 | `TestABurstEvictsNobody` | 8e14bf04: eight cores of its own, in place of twelve shared with three clusters | It is laxer: the same limits, with more processor. **Not restored, and cannot be until the new control gives it slack.** On three cores (its old share) of a crowded machine, at 8009f345, two runs gave 2.61 s, and 3.91 s with three elections, against 3 s. To restore it, delete `apart` in `internal/lab/ci/steps.go`. |
 | `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, `liveAndDie`, `victim` | a02e1368: a life waits for its share of 25 answers | As strict on safety, laxer on speed. **Restored without the race detector** (step `long`): lives go by the clock, and three runs confirmed 226 to 302 payments of the 100 needed, with 7 to 11 merges. **Not restored with the detector** (step `race`): the old form made 143 and 116 payments and exactly the one merge that it needs, in both runs on three crowded cores, so it would fail by chance. The power test demands no amount of work, so waiting only gives it more to check. |
+| `next`, `settle` and `settleTogether` of the independent client; `TestAStreamIsUsedSoonAfterItIsHeardAgain` | After `UNAVAILABLE` a payment goes to another site, as the protocol says ([4100](bugs/4100-the-checks-client-returns-to-a-cut-site.md)). The body of `next` is now `nextAvoiding`, and that test's stream has a site. | The test was wrong. It is as strict for a client that follows the protocol, with the same limits, load, faults and pauses. **It loses one chance catch:** a sound site that wrongly says `UNAVAILABLE` for a few seconds is no longer drawn again, and the payments that keep to one site catch that only at ten seconds. |

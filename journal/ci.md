@@ -373,3 +373,6 @@ The whole command then took 850 core-seconds, and 610 s on two cores that anothe
 | The independent plans | They have five cores again. [Bug 2400](bugs/2400-pings-pile-up-for-a-returning-site.md), for which they failed there, is mended. |
 | `TestKilledWalletLosesNoCoinAndCountsNoneTwice` | Without the race detector, its lives go by the clock again. Three runs confirmed 226 to 302 payments, of the 100 needed. With the detector they still wait for answers: two runs of the old form on three crowded cores made only the one merge that it needs. |
 | `TestABurstEvictsNobody` | It keeps its eight cores, which is laxer. On three crowded cores it took 2.6 and 3.9 s, against 3. It can return once the flow control gives it slack. |
+
+**The first whole run with the new scheduler,** at dc7c0f44, took 2,031 s and 49,157 core-seconds, with other work beside it for most of that time. So 25 minutes is not reached. The jobs on quiet cores took the last 416 s.
+Two jobs failed. A seed found [bug 3100](bugs/3100-a-cut-off-replica-excuses-a-faulty-leader.md), and an independent plan met [a fault of its own client](bugs/4100-the-checks-client-returns-to-a-cut-site.md).

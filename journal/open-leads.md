@@ -19,6 +19,8 @@ These are suspicions, most of them from reading. Any may be false. What has been
 - Seen once, on busy cores: the status said that payments were being refused just after a drain beside two wrong clocks. A move beside the loss of two sites once cost 2.9 s while the disk was busy.
 - A path whose round trip stays 20 ms over its least, with no queue, would keep a busy node from padding (2420). Just after two paused sites resume, the status may name broken ways for a second (2400).
 - Beside a lost or damaged disk the simulator's operator vouches within a second, even if three others are proven. That would hide a replica with anchors in memory that is needlessly unproven (2063).
+- A leader keeps one excuse for all other groups. So a reply from a group that has a leader may cancel that of one which has none, and cause a needless hand-over (3100).
+- The independent check's plan `upgrade` expects a new level, and so cannot pass from 1952eb96 until there is one.
 
 ## Operators' tools
 
