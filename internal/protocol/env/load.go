@@ -26,7 +26,7 @@ const (
 	// meterSpan is the time to which a meter gives most weight.
 	meterSpan = 6 * timing.Tick
 	// A stop counts for at most longestStop, since one long one says little of the next moments.
-	longestStop = 2 * timing.Tick
+	longestStop = timing.Tick
 	// leastBusy is added to the time for which a node has wanted a core, so that one late start does not make a quiet node slow.
 	// More would make a follower look quicker than its leader, where both lose the same share.
 	leastBusy = 0.02
