@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"kestrel.example/kestrel/internal/provider/claims"
@@ -122,38 +119,6 @@ func journalLines(dir string, since time.Time) iter.Seq2[journalLine, error] {
 			if ours, _ := filepath.Match(journalPattern, entry.Name()); ours && !readJournalFile(filepath.Join(dir, entry.Name()), since, yield) {
 				return
 			}
-		}
-	}
-}
-
-func readJournalFile(path string, since time.Time, yield func(journalLine, error) bool) (goOn bool) {
-	file, err := os.Open(path)
-	if err != nil {
-		return yield(journalLine{}, err)
-	}
-	defer file.Close()
-	lines := bufio.NewReader(file)
-	for number := 1; ; number++ {
-		text, err := lines.ReadBytes('\n')
-		if err != nil {
-			return err == io.EOF || yield(journalLine{}, err) // a line without an end was torn, or is being written
-		}
-		line := journalLine{kind: text[0]}
-		digits, encoded, _ := bytes.Cut(bytes.TrimSpace(text[1:]), []byte(" "))
-		at, err := strconv.ParseInt(string(digits), 10, 64)
-		if line.recent = true; err == nil {
-			line.value, err = base64.StdEncoding.AppendDecode(nil, encoded)
-			line.findRef()
-			line.recent = max(at, line.ref.Expiry) >= since.Unix()
-		}
-		if err != nil || len(line.value) == 0 || line.kind != lineConfirmed && line.kind != lineUnanswered && line.kind != lineTold {
-			if !line.recent {
-				continue
-			}
-			line, err = journalLine{}, fmt.Errorf("%s: line %d: %w", path, number, ErrJournalLine)
-		}
-		if !yield(line, err) {
-			return false
 		}
 	}
 }

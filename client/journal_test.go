@@ -18,6 +18,17 @@ func journalled(nonce uint64) money.Payment {
 	return money.Payment{Kind: money.Transfer, Nonce: nonce, Inputs: []money.Coin{{Output: output}}, Outputs: []money.Output{output}}
 }
 
+// noting notes a payment as sent, and returns a function that notes its results.
+func (j *journal) noting(payment []byte) func(Result) uint64 {
+	s := &sending{payment: payment, at: time.Now()}
+	j.noteSent(s)
+	return func(r Result) uint64 { return j.noteResult(s, r) }
+}
+
+func confirming(payment []byte) []newLine {
+	return []newLine{{kind: lineConfirmed, sending: &sending{payment: payment}}}
+}
+
 // claimedIn says of each nonce whether its payment is claimed as confirmed.
 func claimedIn(dir string, since time.Time) (confirmed map[uint64]bool, damaged int) {
 	confirmed = map[uint64]bool{}
@@ -217,9 +228,8 @@ func TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks(t *testing.T) {
 	files := journalFiles{dir: dir, maxBytes: maxBytes}
 	defer files.end()
 	for nonce := range uint64(payments) {
-		j, payment := new(journal), new(journalled(nonce)).Encode()
-		j.add(lineConfirmed, payment)
-		if err := files.write(j.unwritten); err != nil {
+		payment := new(journalled(nonce)).Encode()
+		if err := files.write(confirming(payment)); err != nil {
 			t.Fatal(err)
 		}
 		os.Chtimes(files.file.Name(), time.Time{}, time.Now().Add(time.Duration(nonce)*time.Second-time.Hour))

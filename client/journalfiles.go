@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,15 +12,20 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/durable"
 	"kestrel.example/kestrel/money"
 )
 
 const (
 	journalFileSpan = time.Hour
-	journalPattern  = "payments-*.journal"
+	// journalPattern matches the files of every release, and recordsPattern those that are written today.
+	journalPattern = "payments-*.journal"
+	recordsPattern = "payments-2-*.journal"
 	// filesInFullJournal is how many files share a journal's room.
 	filesInFullJournal = 16
+	// keptBufferBytes bounds the memory that is kept from one write to the next.
+	keptBufferBytes = 8 << 20
 	// gapPrefix begins the name of a file, which ends in the Unix time up to which payments may be missing.
 	gapPrefix = "lacks-until-"
 )
@@ -31,23 +37,46 @@ type journalFiles struct {
 	maxBytes int64    // of all the files
 	written  int64    // to this one
 	openedAt time.Time
-	swept    bool // old files have been removed since this one was opened
+	swept    bool   // old files have been removed since this one was opened
+	records  []byte // of the last write, for their memory
 }
 
 // write returns nil once the lines are on disk, in a file that the directory still has.
-func (f *journalFiles) write(lines []byte) error {
+func (f *journalFiles) write(lines []newLine) error {
 	full := time.Since(f.openedAt) >= journalFileSpan || f.written >= f.maxBytes/filesInFullJournal
 	if f.file == nil || full || f.checkPlace() != nil { // a busier client may have trimmed it
 		if err := f.start(); err != nil {
 			return err
 		}
 	}
-	_, err := f.file.Write(lines)
-	f.written += int64(len(lines))
+	records := f.encode(lines)
+	_, err := f.file.Write(records)
+	if f.written += int64(len(records)); len(records) <= keptBufferBytes {
+		f.records = records
+	}
 	if err = cmp.Or(err, f.file.Sync(), f.checkPlace()); err != nil {
 		f.end()
 	}
 	return err
+}
+
+// encode returns the records that come next in the open file. A confirmation points to its payment if this file has that already.
+// It never points to another file, which may be lost or removed by itself.
+func (f *journalFiles) encode(lines []newLine) []byte {
+	records, now := f.records[:0], time.Now().Unix()
+	var value [api.RefBytes]byte
+	for _, line := range lines {
+		place := f.written + int64(len(records))
+		switch s := line.sending; {
+		case line.kind == lineTold:
+			records = appendRecord(records, place, lineTold, now, api.AppendRef(value[:0], *line.told))
+		case line.kind == lineConfirmed && s.file == f.file:
+			records = appendRecord(records, place, lineKept, now, binary.BigEndian.AppendUint64(value[:0], uint64(s.place)))
+		default:
+			records, s.file, s.place = appendRecord(records, place, line.kind, now, s.payment), f.file, place
+		}
+	}
+	return records
 }
 
 func (f *journalFiles) checkPlace() error {
@@ -64,7 +93,7 @@ var syncDir = durable.SyncDir
 
 func (f *journalFiles) start() (err error) {
 	f.end()
-	if f.file, err = os.CreateTemp(f.dir, journalPattern); err != nil {
+	if f.file, err = os.CreateTemp(f.dir, recordsPattern); err != nil {
 		return err
 	}
 	f.openedAt, f.written, f.swept = time.Now(), 0, false

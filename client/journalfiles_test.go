@@ -14,12 +14,12 @@ func TestNoLineCountsAsKeptUntilItsFilesNameIsDurable(t *testing.T) {
 	files := journalFiles{dir: t.TempDir(), maxBytes: unbounded}
 	defer files.end()
 	for range 2 {
-		if err := files.write([]byte("a line\n")); !errors.Is(err, syscall.EIO) {
+		if err := files.write(confirming([]byte("a line"))); !errors.Is(err, syscall.EIO) {
 			t.Errorf("a write gives %v", err)
 		}
 	}
 	syncDir = durable.SyncDir
-	if err := files.write([]byte("a line\n")); err != nil {
+	if err := files.write(confirming([]byte("a line"))); err != nil {
 		t.Errorf("once the disk is mended, a write gives %v", err)
 	}
 }

@@ -45,15 +45,10 @@ func (m *memory) lastConfirmed() money.Ref {
 	return m.latest
 }
 
-// remembering has a payment's result, on which two sites agree, pass through the memory on its way to done.
-func (c *Client) remembering(ref money.Ref, done func(Result)) func(Result) {
-	return func(r Result) {
-		if r.Confirmed() {
-			c.noteAnswer()
-			c.memory.remember([]money.Ref{ref}, []Result{r})
-		}
-		done(r)
-	}
+// noteConfirmed takes a payment's confirmation, on which two sites agree.
+func (c *Client) noteConfirmed(ref money.Ref) {
+	c.noteAnswer()
+	c.memory.remember([]money.Ref{ref}, []Result{{Reason: api.Reason_REASON_SETTLED}})
 }
 
 // checkEarlierRun asks whether the ledger still has the last payment that an earlier run saw confirmed.
@@ -102,12 +97,13 @@ func (c *Client) noteAnswer() context.Context {
 	m := &c.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.checking == nil && m.latest != (money.Ref{}) && c.now()-m.heardAt > suspectSilence {
+	now := c.now()
+	if m.checking == nil && m.latest != (money.Ref{}) && now-m.heardAt > suspectSilence {
 		checking, release := context.WithTimeout(c.ctx, checkPatience)
 		m.checking = checking
 		go c.checkLedger(m.latest, release)
 	}
-	m.heardAt = c.now()
+	m.heardAt = now
 	return m.checking
 }
 
