@@ -213,8 +213,6 @@ func askSite[T any](ctx context.Context, c *Client, site []validator, bytes int,
 			break
 		}
 	}
-	if ctx.Err() == nil { // the bytes of a call that was cancelled may still be on the link
-		c.questions.leave(turn)
-	}
+	c.questions.end(ctx, turn, err)
 	return answer, err
 }

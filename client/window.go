@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,6 +18,13 @@ import (
 // validator or was sent to a lost site, and must not hold up the others. One larger than the room counts for longer.
 const heldAtMost = timing.Failover
 
+// An answer within promptAnswer shows that the link had room for its question. The window is at least what such answers
+// have covered in the last answerMemory. That is longer, so the window grows until answers cease to be prompt.
+const (
+	promptAnswer = 3 * timing.RoundTrip
+	answerMemory = 5 * timing.RoundTrip
+)
+
 // A questionWindow keeps the questions under way within the room that payments leave on the provider's link.
 //
 // On a full link every question is late. If each then went to every site, the copies
@@ -26,13 +35,16 @@ type questionWindow struct {
 	mu       sync.Mutex
 	underWay int // bytes
 	waiting  []*turn
+	answered float64 // bytes, promptly, forgotten over answerMemory
+	agedAt   time.Time
 }
 
 // A turn is one copy's place in a [questionWindow].
 type turn struct {
 	bytes int
 	given chan struct{} // closed when the copy may be sent
-	ends  *time.Timer   // set while its bytes count
+	left  time.Time
+	ends  *time.Timer // set while its bytes count
 }
 
 // come returns a channel that is closed once the turn has come. That of a nil turn never is.
@@ -57,6 +69,19 @@ func (w *questionWindow) join(bytes int) *turn {
 	return t
 }
 
+// end ends the turn of a question whose call has returned.
+func (w *questionWindow) end(ctx context.Context, t *turn, err error) {
+	if ctx.Err() != nil { // the bytes of a call that was cancelled may still be on the link
+		return
+	}
+	if err == nil && t.bytes > 0 && time.Since(t.left) <= promptAnswer {
+		w.mu.Lock()
+		w.answered += float64(t.bytes)
+		w.mu.Unlock()
+	}
+	w.leave(t)
+}
+
 // leave ends a turn, whether or not it has come. It may be nil, or have ended already.
 func (w *questionWindow) leave(t *turn) {
 	if t == nil || t.bytes == 0 {
@@ -74,13 +99,15 @@ func (w *questionWindow) leave(t *turn) {
 
 // giveTurns draws lots. If the oldest went first, then in a long queue every question would leave just as its caller gave up.
 func (w *questionWindow) giveTurns() {
-	room := cmp.Or(int(w.room.Load()), sender.DefaultLimits.BatchBytes)
+	now := time.Now()
+	w.answered, w.agedAt = w.answered*math.Exp(-now.Sub(w.agedAt).Seconds()/answerMemory.Seconds()), now
+	room := max(cmp.Or(int(w.room.Load()), sender.DefaultLimits.BatchBytes), int(w.answered))
 	for len(w.waiting) > 0 && w.underWay < room {
 		i := rand.N(len(w.waiting))
 		t := w.waiting[i]
 		w.waiting, w.underWay = slices.Delete(w.waiting, i, i+1), w.underWay+t.bytes
 		held := heldAtMost * time.Duration(max(t.bytes/max(room, sender.LeastWindowBytes), 1))
-		t.ends = time.AfterFunc(min(held, timing.GiveUp), func() { w.leave(t) })
+		t.left, t.ends = now, time.AfterFunc(min(held, timing.GiveUp), func() { w.leave(t) })
 		close(t.given)
 	}
 }

@@ -112,3 +112,22 @@ func TestADenialIsBelievedOnlyFromThreeSites(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatOnlyAsksGetsAllThatItsLinkCarries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, seconds = 1000, 4 // calls of a hundred questions
+		c, began := fiveSites(t, 0), time.Now()
+		var asking sync.WaitGroup
+		for range perSecond * seconds {
+			asking.Go(func() {
+				if err := askAbout(t.Context(), c, func(ctx context.Context, _ validator) error { return sleep(ctx, 180*time.Millisecond) }); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Second / perSecond)
+		}
+		if asking.Wait(); time.Since(began) > seconds*time.Second+promptAnswer {
+			t.Errorf("%d seconds' questions took %v", seconds, time.Since(began))
+		}
+	})
+}
