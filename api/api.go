@@ -37,6 +37,9 @@ const HeartbeatInterval = 100 * time.Millisecond
 // It is not a field of the answer, since clients compare the sites' answers, even in the fields that they do not know.
 const ClockLeadHeader = "Kestrel-Clock-Lead-Seconds"
 
+// UnsteeredHeader comes with an answer to Info if a payment gains nothing by being steered. It is a header for the same reason.
+const UnsteeredHeader = "Kestrel-Unsteered"
+
 // TicketPrefix begins every ticket.
 const TicketPrefix = "kestrel-ticket-"
 

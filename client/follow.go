@@ -294,6 +294,7 @@ func (c *Client) askListing(ctx context.Context, v validator) *listing {
 		l.direct = 1
 	}
 	c.noteClock(m.ServerTime)
+	c.unsteered.Store(response.Header().Get(api.UnsteeredHeader) != "")
 	c.leads.note(l.site(), response.Header(), len(c.config.Sites)/2+1)
 	m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits, m.Roll = "", "", 0, 0, nil, nil
 	return l

@@ -45,8 +45,9 @@ type Info struct {
 
 // Steer changes a payment's nonce so that it settles soonest at the home site, and returns its
 // ref. Call it last before signing. A payment that is not steered settles too, a little later.
+// It leaves the nonce alone if the cluster has said that steering gains nothing there.
 func (i Info) Steer(p *money.Payment) money.Ref {
-	if len(i.Home) != 1 || i.Home[0] < 'a' || i.Home[0] >= 'a'+money.Sites {
+	if len(i.Home) != 1 || i.Home[0] < 'a' || i.Home[0] >= 'a'+money.Sites || i.client != nil && i.client.unsteered.Load() {
 		return p.Ref()
 	}
 	return p.Steer(int(i.Home[0] - 'a'))

@@ -57,6 +57,10 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 	if expected := m.Topology.Issuer; expected != (money.Owner{}) {
 		response.Msg.ExpectedIssuer = expected.String()
 	}
+	// With every leader at one site, steering only keeps a validator's payments to a fifth of the coordinators.
+	if c.Leaders.Placement != cluster.Spread && len(m.Topology.Coordinators) < protocol.Sites {
+		response.Header().Set(api.UnsteeredHeader, "1")
+	}
 	if lead > 0 {
 		response.Header().Set(api.ClockLeadHeader, strconv.Itoa(int(lead/time.Second)))
 	}
