@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/bench/load"
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -50,6 +51,9 @@ type flood struct {
 func (l *Local) newFlood(c *local.Cluster, beside *run) *flood {
 	when := l.faultTime(beside.Phases)
 	phase := figures.Phase{Workload: "retail", Rate: fault.OverloadFactor * beside.PeakRate(), Seconds: int((when.Ended - when.Began) / time.Second)}
+	if beside.Phones() { // whose are the only coins
+		phase.Workload = workload.Phones
+	}
 	return &flood{local: c, beside: beside, run: run{cluster: c.Config, Options: Options{SplitShard: -1, Config: load.Config{
 		Seed: beside.Seed + 1, Phases: []figures.Phase{phase}, Sites: beside.Sites, Share: 1,
 		Patience: figures.Promised, MaxInFlight: beside.MaxInFlight, Progress: io.Discard,

@@ -23,6 +23,8 @@ const (
 	// auditTimeout leaves room for the audit of a large cluster.
 	auditTimeout = 2 * time.Minute
 	retryPause   = 50 * time.Millisecond
+	// lookUpCoins is how many coins share a call. So many fit in one request, whoever owns them.
+	lookUpCoins = 1024
 )
 
 // A Provider is what the lab uses of a [client.Client].
@@ -48,6 +50,20 @@ type Loop struct {
 
 	mu             sync.Mutex
 	inbox, running []func()
+
+	gathered map[Provider]*lookUps // payees' look-ups since the last poll
+}
+
+// lookUps are those that share one call.
+type lookUps struct {
+	coins  []money.Coin
+	askers []asker
+}
+
+type asker struct {
+	coins int
+	heard func(int, check.CoinState)
+	done  func()
 }
 
 // Poll runs the work that is waiting.
@@ -59,6 +75,10 @@ func (l *Loop) Poll() {
 		f()
 	}
 	clear(l.running)
+	for provider, all := range l.gathered {
+		l.lookUp(provider, all)
+	}
+	clear(l.gathered)
 }
 
 // Drain polls until a generator's actions have ended, or ctx does.
@@ -138,21 +158,51 @@ func (l *Loop) Ask(from workload.Caller, p *workload.Payment, heard func(check.A
 	})
 }
 
-// LookUp implements [workload.Cluster].
+// LookUp implements [workload.Cluster]. What payees ask of one provider during a poll is one call, as it would be at a busy bank.
 func (l *Loop) LookUp(from workload.Caller, coins []money.Coin, heard func(int, check.CoinState), done func()) {
-	l.call(questionTimeout, done, func(ctx context.Context) {
-		states, err := l.Provider(from).Coins(ctx, coins...)
-		for i := range coins {
-			switch {
-			case err == nil && states[i] == api.CoinState_COIN_STATE_UNSPENT:
-				heard(i, check.Unspent)
-			case err == nil && states[i] == api.CoinState_COIN_STATE_ABSENT:
-				heard(i, check.Absent)
-			default:
-				heard(i, check.Unknown)
+	provider, a := l.Provider(from), asker{len(coins), heard, done}
+	if from != workload.Payee {
+		l.lookUp(provider, &lookUps{coins, []asker{a}})
+		return
+	}
+	if l.gathered == nil {
+		l.gathered = map[Provider]*lookUps{}
+	}
+	all := l.gathered[provider]
+	if all == nil {
+		all = new(lookUps)
+		l.gathered[provider] = all
+	}
+	if all.coins, all.askers = append(all.coins, coins...), append(all.askers, a); len(all.coins) >= lookUpCoins {
+		l.lookUp(provider, all)
+		delete(l.gathered, provider)
+	}
+}
+
+func (l *Loop) lookUp(provider Provider, all *lookUps) {
+	l.call(questionTimeout, func() {}, func(ctx context.Context) {
+		states, err := provider.Coins(ctx, all.coins...)
+		if err != nil {
+			states = make([]api.CoinState, len(all.coins))
+		}
+		for _, a := range all.askers {
+			for i, state := range states[:a.coins] {
+				a.heard(i, stateOf(state))
 			}
+			states = states[a.coins:]
+			a.done()
 		}
 	})
+}
+
+func stateOf(state api.CoinState) check.CoinState {
+	switch state {
+	case api.CoinState_COIN_STATE_UNSPENT:
+		return check.Unspent
+	case api.CoinState_COIN_STATE_ABSENT:
+		return check.Absent
+	}
+	return check.Unknown
 }
 
 // Audit implements [workload.Cluster].

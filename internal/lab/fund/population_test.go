@@ -1,7 +1,10 @@
 package fund
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"math/big"
 	"testing"
 
 	"kestrel.example/kestrel/money"
@@ -78,6 +81,46 @@ func BenchmarkSign(b *testing.B) {
 		key := money.GenerateKey()
 		for b.Loop() {
 			key.Sign(money.ID{})
+		}
+	})
+}
+
+func TestPhonesSignWithOrdinaryECDSA(t *testing.T) {
+	p, err := NewPopulation(Plan{Seed: 7, Coins: MaxCoins, Phones: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	signer, keys, nonces := p.NewSigner(1), map[money.P256Key]bool{}, map[[32]byte]bool{}
+	for _, from := range []int{0, p.Wallets - 150} {
+		for holder := range p.Holders(from, from+300) {
+			var m money.Payment
+			id := money.ID{byte(holder.Number)}
+			signer.AddTo(&m, &holder, id)
+			consent := m.Consents[0]
+			public, err := consent.Condition.P256Key().ECDSA()
+			digest, r, s := sha256.Sum256(id[:]), new(big.Int).SetBytes(consent.Signature[:32]), new(big.Int).SetBytes(consent.Signature[32:])
+			if err != nil || consent.Condition.Key() != holder.Key || !ecdsa.Verify(public, digest[:], r, s) {
+				t.Fatalf("the consent of holder %d does not verify: %v", holder.Number, err)
+			}
+			keys[holder.Phone], nonces[[32]byte(consent.Signature[:])] = true, true
+		}
+	}
+	if len(keys) != 600 || len(nonces) != 600 {
+		t.Errorf("600 signatures have %d keys and %d nonces", len(keys), len(nonces))
+	}
+}
+
+func BenchmarkPhone(b *testing.B) {
+	p, _ := NewPopulation(Plan{Coins: MaxCoins, Phones: true})
+	var last Holder
+	b.Run("key", func(b *testing.B) {
+		for last = range p.Holders(0, b.N) {
+		}
+	})
+	b.Run("sign", func(b *testing.B) {
+		var m money.Payment
+		for signer := p.NewSigner(1); b.Loop(); {
+			signer.AddTo(&m, &last, money.ID{})
 		}
 	})
 }

@@ -26,9 +26,13 @@ const (
 	richWallet          = mostEmployees*highestWage + 1 // can meet any payroll, with change
 )
 
+// Phones names the workload whose holders have keys in P-256, and whose payees look up their coins. Its payments are those of retail.
+const Phones = "phones"
+
 // Named holds the benchmark's workloads. Each action of one confirms exactly one payment.
 var Named = map[string]Behaviour{
-	"retail":   func(a *Action) { a.sweepOrPurchase(retailPersonalShare) },
+	"retail":   retail,
+	Phones:     retail,
 	"payday":   payday,
 	"conflict": conflict,
 	"pairs":    pairs,
@@ -62,6 +66,8 @@ func Parent(b Behaviour) Behaviour {
 		}
 	}
 }
+
+func retail(a *Action) { a.sweepOrPurchase(retailPersonalShare) }
 
 func (a *Action) sweepOrPurchase(personalShare float64) {
 	if coins := a.takeSweep(); coins != nil {

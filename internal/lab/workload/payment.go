@@ -74,6 +74,7 @@ type Payment struct {
 	inputs, outputs []*coin
 	bad             bool // it breaks a rule
 	sent, abandoned bool
+	payeesPlace     place // see [Sell]
 
 	// Room for the usual two outputs, which spares the garbage collector.
 	firstOutputs [2]coin
@@ -175,12 +176,12 @@ func (g *Generator) unsigned(p *Payment) *money.Payment {
 	m := &g.scratch
 	*m = money.Payment{
 		Network: g.Network, Kind: p.Kind, Amount: p.Amount, Expiry: p.expiry, Nonce: g.Random.Uint64(),
-		Inputs: m.Inputs[:0], Outputs: m.Outputs[:0], Signatures: m.Signatures[:0], Lineage: p.inputs[0].lineage,
+		Inputs: m.Inputs[:0], Outputs: m.Outputs[:0], Signatures: m.Signatures[:0], Consents: m.Consents[:0], Lineage: p.inputs[0].lineage,
 	}
 	for _, c := range p.inputs {
 		m.Inputs = append(m.Inputs, c.Coin)
 	}
-	needsFormat3 := p.inputs[0].condition != nil || m.Lineage != nil || p.passesAuthority() && p.Kind != money.Mint
+	needsFormat3 := p.inputs[0].condition != nil || p.inputs[0].holder.Format() == money.Format3 || m.Lineage != nil || p.passesAuthority() && p.Kind != money.Mint
 	// A redeem in format 3 would be a rival of the mints.
 	if g.onlyFormat3 || needsFormat3 || g.BothFormats && m.Nonce%2 == 1 && p.Kind != money.Redeem {
 		m.Format = money.Format3
@@ -194,7 +195,7 @@ func (g *Generator) unsigned(p *Payment) *money.Payment {
 
 func (g *Generator) addSignatures(m *money.Payment, id money.ID, holder *fund.Holder) {
 	if holder.Number < TwoOfThree.Number {
-		m.AddSignature(g.Signer.Sign(holder, id))
+		g.Signer.AddTo(m, holder, id)
 		return
 	}
 	_, keys := g.ownerOf(holder)

@@ -96,8 +96,8 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 }
 
 // StartWith gives the genesis of a cluster that has never run a value that the shards start with, as the lab needs.
-// Every credential names the genesis, so it makes them all again, under a new authority.
-func (o Offline) StartWith(c *Cluster, minted uint64) error {
+// Every credential names the genesis, so it makes them all again, under a new authority. It also makes one for each further provider, which has no limit.
+func (o Offline) StartWith(c *Cluster, minted uint64, providers ...string) error {
 	for node := range c.Nodes {
 		if _, err := os.Stat(filepath.Join(c.DataDir(node), FoundingMarker)); err != nil && node.Role.HasLog() {
 			return fmt.Errorf("%w: only a new cluster can be funded", err)
@@ -110,7 +110,7 @@ func (o Offline) StartWith(c *Cluster, minted uint64) error {
 	}
 	c.Genesis.Minted = minted
 	c.newest.Store(nil)
-	if err := c.writeSecrets(Plan{}.firstMap(c), o.coinKeys, nil, time.Until(o.authority.Expires())); err != nil {
+	if err := c.writeSecrets(Plan{}.firstMap(c), o.coinKeys, nil, time.Until(o.authority.Expires()), providers...); err != nil {
 		return err
 	}
 	return c.Save()
@@ -189,7 +189,7 @@ func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
 	return g, err
 }
 
-func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, trialKeys []money.PrivateKey, lifetime time.Duration) error {
+func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, trialKeys []money.PrivateKey, lifetime time.Duration, providers ...string) error {
 	authority, err := pki.NewAuthorityFor(c.Genesis.authorityName(), cmp.Or(lifetime, pki.DefaultLifetime))
 	if err != nil {
 		return err
@@ -209,6 +209,11 @@ func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, tr
 		} else {
 			first.Callers = append(first.Callers, clustermap.Caller{Role: role, Name: id.Name, Serial: id.Serial})
 		}
+	}
+	for _, name := range providers {
+		id, err := c.Issue(authority, protocol.Provider, name, c.CredentialPath(protocol.Provider, name))
+		first.Accept(id.Name, id.Serial)
+		errs = append(errs, err)
 	}
 	offline := Offline{authority, coinKeys}
 	errs = append(errs, offline.SignFirst(c, first))

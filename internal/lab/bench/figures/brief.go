@@ -16,6 +16,9 @@ const briefSteps = 10
 func (s *Summary) PrintBrief(out io.Writer) {
 	fmt.Fprintf(out, "seed %d: %.0f of %.0f/s; p50 %.0f p99 %.0f max %.0f ms; over 2 s %d, unanswered %d, try again %d, wrong %d, balanced %t\n",
 		s.Seed, s.ConfirmedPerS, s.OfferedPerS, s.P50MS, s.P99MS, s.MaxMS, s.Over2S, s.Unanswered, s.TryAgains, s.WrongAnswers, s.AuditBalanced)
+	if s.Sales != nil {
+		fmt.Fprintf(out, "sales: p50 %.0f p99 %.0f max %.0f ms, unanswered %d\n", s.SaleP50MS, s.SaleP99MS, s.SaleMaxMS, s.SalesUnanswered)
+	}
 	if s.ServerCost != nil {
 		fmt.Fprintf(out, "cpu %.1f us, %.0f writes/s, busiest site %.0f B, verified %.2f and stamped %.2f times; %s\n",
 			s.CPUMicros, s.WritesPerS, s.BusiestSiteBytes, s.Verified, s.Stamped, s.DescribeHost())

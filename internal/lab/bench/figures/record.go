@@ -33,6 +33,7 @@ type Record struct {
 
 	All       Series             `json:"all"`
 	Parts     map[string]*Series `json:"parts,omitempty"`      // some of All, again under a name
+	Sales     Series             `json:"sales,omitempty"`      // the waits until payees had looked up their coins
 	Arrivals  []Arrivals         `json:"arrivals"`             // by the second in which they came
 	TryAgains map[string]int64   `json:"try_agains,omitempty"` // by reason
 	Steps     []Step             `json:"steps,omitempty"`
@@ -208,6 +209,7 @@ func (r *Record) Merge(other *Record) error {
 		r.Phases[i].Rate += phase.Rate
 	}
 	r.All.add(other.All)
+	r.Sales.add(other.Sales)
 	for name, series := range other.Parts {
 		r.Part(name).add(*series)
 	}

@@ -23,6 +23,7 @@ type Summary struct {
 	TryAgains       int64            `json:"try_agains"`
 	TryAgainReasons map[string]int64 `json:"try_again_reasons,omitempty"`
 
+	*Sales
 	*ServerCost
 	*Host
 	*LeaderChanges
@@ -63,6 +64,14 @@ type Latency struct {
 	MaxMS            float64 `json:"max_ms"`
 	Over2S           int64   `json:"over_2s"`
 	Unanswered       int64   `json:"unanswered"`
+}
+
+// Sales is the waits from when payments were due until their payees had found the new coins.
+type Sales struct {
+	SaleP50MS       float64 `json:"sale_p50_ms"`
+	SaleP99MS       float64 `json:"sale_p99_ms"`
+	SaleMaxMS       float64 `json:"sale_max_ms"`
+	SalesUnanswered int64   `json:"sales_unanswered"`
 }
 
 // ServerCost is what a local cluster used for each confirmed payment.
@@ -116,6 +125,10 @@ func (r *Record) Summary() Summary {
 	}
 	for name, series := range r.Parts {
 		s.Parts[name] = series.latency()
+	}
+	if len(r.Sales) > 0 {
+		waits := r.Sales.latency()
+		s.Sales = &Sales{waits.P50MS, waits.P99MS, waits.MaxMS, waits.Unanswered}
 	}
 	if len(r.Rivals) > 0 {
 		s.Rivals = new(r.Rivals.latency())

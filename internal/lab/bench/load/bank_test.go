@@ -11,7 +11,6 @@ import (
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/fund"
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
@@ -35,11 +34,13 @@ type bank struct {
 var testNetwork = money.Network{1}
 
 // newBank starts empty if coins is zero.
-func newBank(coins int64) *bank {
+func newBank(coins int64) *bank { return newBankOf(fund.Plan{Seed: 1, Coins: coins}) }
+
+func newBankOf(plan fund.Plan) *bank {
 	b := &bank{issuer: money.GenerateKey(), outcomes: map[money.ID]api.Reason{}}
 	b.authority = money.GenesisAuthority(testNetwork, b.issuer.Owner())
 	b.coins = map[money.Coin]bool{b.authority: true}
-	if population, err := fund.NewPopulation(fund.Plan{Seed: 1, Coins: coins}); err == nil {
+	if population, err := fund.NewPopulation(plan); err == nil {
 		b.plan, b.minted = &population.Plan, population.Value()
 		for holder := range population.Holders(0, population.Wallets+population.Merchants) {
 			for i := range population.CoinsOf(&holder) {
@@ -53,7 +54,7 @@ func newBank(coins int64) *bank {
 func (b *bank) target() Target {
 	return Target{
 		Network: testNetwork, Audit: b.audit, Issuer: &clients.Issuer{Owner: b.issuer.Owner(), Keys: []money.PrivateKey{b.issuer}, Authority: b.authority}, Funding: b.plan, Private: true,
-		Connect: func(protocol.Site, bool) (clients.Provider, error) { return b, nil },
+		Connect: func(Caller) (clients.Provider, error) { return b, nil },
 	}
 }
 

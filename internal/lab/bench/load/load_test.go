@@ -157,7 +157,7 @@ func TestRivalsWithNoWinnerAreWrong(t *testing.T) {
 		s := run(t, b.target(), configOf("conflict", 400, 2), func(g *Load) {
 			refuser := newBank(0) // holds none of the coins
 			for i := range g.rivals {
-				g.rivals[i] = refuser
+				g.rivals[i].members[0] = refuser
 			}
 		})
 		if sets := s.Parts[contestedPart]; sets.Unanswered != sets.Payments || !strings.Contains(strings.Join(s.WrongExamples, ""), string(check.OneWinner)) {

@@ -28,13 +28,19 @@ func (agreeable) Coins(_ context.Context, coins ...money.Coin) ([]api.CoinState,
 
 // BenchmarkGenerator measures what making, checking and counting a payment costs, without the client.
 func BenchmarkGenerator(b *testing.B) {
+	for _, name := range []string{"payday", "phones"} {
+		b.Run(name, func(b *testing.B) { generate(b, name) })
+	}
+}
+
+func generate(b *testing.B, name string) {
 	const rate, seconds = 170_000, 5
 	target := Target{
-		Funding: &fund.Plan{Seed: 1, Coins: 800_000_000},
-		Connect: func(protocol.Site, bool) (clients.Provider, error) { return agreeable{}, nil },
+		Funding: &fund.Plan{Seed: 1, Coins: 800_000_000, Phones: name == "phones"},
+		Connect: func(Caller) (clients.Provider, error) { return agreeable{}, nil },
 	}
 	for b.Loop() {
-		config := configOf("payday", rate, seconds)
+		config := configOf(name, rate, seconds)
 		config.Sites = []protocol.Site{0, 1, 2, 3, 4}
 		l, err := Prepare(b.Context(), target, config)
 		if err == nil {

@@ -135,7 +135,7 @@ func (l *Load) stock(ctx context.Context) error {
 		return nil
 	}
 	if l.target.Issuer == nil {
-		return errors.New("too few genesis coins are left, and this generator may not mint: fund a new cluster, or let it be the issuer")
+		return errors.New("too few genesis coins are left, and this generator may not mint: fund a new cluster, with --phones for that workload alone, or let it be the issuer")
 	}
 	return l.mintSupply(ctx, least-l.supply.wallets)
 }
@@ -209,10 +209,10 @@ func (l *Load) spendAll(ctx context.Context, claims []claim) ([]bool, error) {
 	for i, c := range claims {
 		// The nonce is not from the seed: two generators' claims must be rivals, not copies.
 		p := &money.Payment{
-			Network: l.target.Network, Expiry: l.providers[0].Info().Expiry(), Nonce: rand.Uint64(),
+			Format: c.holder.Format(), Network: l.target.Network, Expiry: l.providers[0].Info().Expiry(), Nonce: rand.Uint64(),
 			Inputs: []money.Coin{c.coin}, Outputs: []money.Output{c.coin.Output},
 		}
-		p.AddSignature(signer.Sign(&c.holder, p.ID()))
+		signer.AddTo(p, &c.holder, p.ID())
 		answers[i] = make(chan client.Result, 1)
 		request := client.Request{Payment: p.Encode(), Deadline: time.Now().Add(setupTimeout), Done: func(r client.Result) { answers[i] <- r }}
 		if err := l.providers[i%len(l.providers)].Send(request); err != nil {

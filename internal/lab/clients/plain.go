@@ -1,0 +1,238 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/money"
+)
+
+// The advice of docs/protocol.md, under "Staying under two seconds".
+const (
+	plainSitesAtFirst = 2
+	plainCopiesAfter  = 600 * time.Millisecond
+	plainRepeat       = 250 * time.Millisecond
+	plainUrgentFor    = 2 * time.Second // after which it repeats half as often
+	plainInfoInterval = 5 * time.Second
+)
+
+// Plain is a [Provider] that makes one call for each request, as a program in another language does
+// if it follows docs/protocol.md. It keeps to the validators that it was given.
+type Plain struct {
+	info      client.Info
+	sites     []plainSite // the nearest first
+	transport *http.Transport
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	disputes  atomic.Uint64
+}
+
+type plainSite struct {
+	validators []apiconnect.ProviderServiceClient
+	roundTrip  time.Duration
+}
+
+// DialPlain opens a connection to every validator that answers, and finds which sites are nearest.
+func DialPlain(ctx context.Context, config client.Config) (*Plain, error) {
+	p := &Plain{sites: make([]plainSite, len(config.Sites)), transport: &http.Transport{
+		DialContext: config.Dial, TLSClientConfig: config.TLS, DisableCompression: true, Protocols: new(http.Protocols),
+		HTTP2: &http.HTTP2Config{SendPingTimeout: plainInfoInterval, PingTimeout: plainInfoInterval},
+	}}
+	p.transport.Protocols.SetHTTP2(true)
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	for i, site := range config.Sites {
+		for _, address := range site.Validators {
+			validator := apiconnect.NewProviderServiceClient(&http.Client{Transport: p.transport}, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
+			p.sites[i].validators = append(p.sites[i].validators, validator)
+		}
+	}
+	_, _, _ = p.askInfo(ctx) // which would time the handshakes
+	terms, took, err := p.askInfo(ctx)
+	if terms == nil {
+		p.Close()
+		return nil, err
+	}
+	for i := range p.sites {
+		p.sites[i].roundTrip = took[i]
+	}
+	slices.SortFunc(p.sites, func(a, b plainSite) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	p.info = client.Info{
+		Network: config.Network, Home: config.Home, KeyVersion: uint8(terms.KeyVersion),
+		AdmissionWindow: time.Duration(terms.AdmissionWindowSeconds) * time.Second, ClockOffset: time.Until(time.Unix(terms.ServerTime, 0)),
+	}
+	go func() {
+		for sleep.For(p.ctx, plainInfoInterval) {
+			_, _, _ = p.askInfo(p.ctx) // which keeps the connections open
+		}
+	}()
+	return p, nil
+}
+
+// askInfo calls every validator. It returns the last answer, if any came, and how long each site took.
+func (p *Plain) askInfo(ctx context.Context) (terms *api.InfoResponse, took []time.Duration, failure error) {
+	ctx, cancel := context.WithTimeout(ctx, plainInfoInterval)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	began, took := time.Now(), slices.Repeat([]time.Duration{plainInfoInterval}, len(p.sites))
+	for i, site := range p.sites {
+		for _, validator := range site.validators {
+			calls.Go(func() {
+				response, err := validator.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+				mu.Lock()
+				defer mu.Unlock()
+				if failure = errors.Join(failure, err); err == nil {
+					terms, took[i] = response.Msg, min(took[i], time.Since(began))
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return terms, took, failure
+}
+
+// Close gives up every call.
+func (p *Plain) Close() {
+	p.cancel()
+	p.transport.CloseIdleConnections()
+}
+
+// Stats counts only disputes.
+func (p *Plain) Stats() client.Stats { return client.Stats{Disputes: p.disputes.Load()} }
+
+// Info implements [Provider].
+func (p *Plain) Info() client.Info { return p.info }
+
+// Send implements [Provider]. Its callbacks run on any goroutine.
+func (p *Plain) Send(r client.Request) error {
+	ctx, cancel := p.ctx, func() {}
+	if !r.Deadline.IsZero() {
+		ctx, cancel = context.WithDeadline(ctx, r.Deadline)
+	}
+	observe := func(reason api.Reason) {
+		if r.Observe != nil {
+			r.Observe(client.Result{Reason: reason})
+		}
+	}
+	go func() {
+		defer cancel()
+		var first atomic.Int32 // final answer
+		reasons, err := fromTwoSites(ctx, p, 1, func(ctx context.Context, v apiconnect.ProviderServiceClient) ([]api.Reason, bool) {
+			response, err := v.Submit(ctx, connect.NewRequest(&api.SubmitRequest{Payment: r.Payment}))
+			if err != nil {
+				return nil, false
+			}
+			reason := response.Msg.Reason
+			if !(client.Result{Reason: reason}).Final() {
+				observe(reason)
+				return nil, false
+			}
+			if first.CompareAndSwap(0, int32(reason)); first.Load() != int32(reason) {
+				p.disputes.Add(1)
+			}
+			return []api.Reason{reason}, true
+		})
+		if err != nil {
+			r.Done(client.Result{Reason: api.Reason_REASON_UNAVAILABLE})
+			return
+		}
+		observe(reasons[0])
+		r.Done(client.Result{Reason: reasons[0]})
+	}()
+	return nil
+}
+
+// Outcomes implements [Provider].
+func (p *Plain) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	request := new(api.OutcomesRequest)
+	for _, ref := range refs {
+		request.Refs = append(request.Refs, api.NewRef(ref))
+	}
+	return fromTwoSites(ctx, p, len(refs), func(ctx context.Context, v apiconnect.ProviderServiceClient) (results []client.Result, _ bool) {
+		response, err := v.Outcomes(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, false
+		}
+		for _, outcome := range response.Msg.Outcomes {
+			results = append(results, client.Result{Reason: outcome.Reason})
+		}
+		return results, !slices.ContainsFunc(results, func(r client.Result) bool { return r.WorthRetrying() && r.Reason != api.Reason_REASON_UNDECIDED })
+	})
+}
+
+// Coins implements [Provider].
+func (p *Plain) Coins(ctx context.Context, coins ...money.Coin) (all []api.CoinState, _ error) {
+	for some := range slices.Chunk(coins, lookUpCoins) {
+		request := new(api.CoinsRequest)
+		for _, coin := range some {
+			request.Coins = append(request.Coins, api.NewCoin(coin))
+			request.Coins[len(request.Coins)-1].Authority = coin.Value == 0
+		}
+		states, err := fromTwoSites(ctx, p, len(some), func(ctx context.Context, v apiconnect.ProviderServiceClient) ([]api.CoinState, bool) {
+			response, err := v.Coins(ctx, connect.NewRequest(request))
+			if err != nil {
+				return nil, false
+			}
+			return response.Msg.States, !slices.Contains(response.Msg.States, api.CoinState_COIN_STATE_TRY_AGAIN)
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, states...)
+	}
+	return all, nil
+}
+
+// fromTwoSites calls the nearest sites, and later all the others, each until it has answered every item.
+// It returns the first list of answers that two sites give.
+func fromTwoSites[T comparable](ctx context.Context, p *Plain, items int, call func(context.Context, apiconnect.ProviderServiceClient) (_ []T, whole bool)) ([]T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, lists := time.Now(), make(chan []T, len(p.sites))
+	start := func(sites []plainSite) {
+		for _, site := range sites {
+			go func() {
+				for pause := time.Duration(0); sleep.For(ctx, pause); {
+					sent := time.Now()
+					if list, whole := call(ctx, site.validators[rand.IntN(len(site.validators))]); whole && len(list) == items {
+						lists <- list
+						return
+					}
+					if pause = plainRepeat - time.Since(sent); time.Since(began) > plainUrgentFor {
+						pause += plainRepeat
+					}
+				}
+			}()
+		}
+	}
+	start(p.sites[:plainSitesAtFirst])
+	late := time.NewTimer(plainCopiesAfter)
+	defer late.Stop()
+	for heard := [][]T(nil); len(heard) < len(p.sites); {
+		select {
+		case list := <-lists:
+			if slices.ContainsFunc(heard, func(other []T) bool { return slices.Equal(list, other) }) {
+				return list, nil
+			}
+			heard = append(heard, list)
+		case <-late.C:
+			start(p.sites[plainSitesAtFirst:])
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return nil, errors.New("no two sites gave the same answers")
+}
