@@ -1,5 +1,7 @@
 # Phones, payees and many providers in the benchmark
 
+10 January 2027, after a3b41ce9. Current.
+
 ## The problem
 
 The benchmark had one provider with five large Go clients, keys in Ed25519, and no payee. A separate driver on two cores showed that 1952eb96 handles real traffic far worse.
