@@ -48,6 +48,8 @@ const (
 	Stamps
 	// Guards has the groups keep in their logs some facts that they took from the map, and enforce them.
 	Guards
+	// Columns has the nodes log and send payments as columns and bitmaps.
+	Columns
 
 	levelCount
 )
