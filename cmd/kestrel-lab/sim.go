@@ -71,15 +71,17 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, \"machine\" the three that strike one machine, \"recovery\" the five of recovery, and \"scarcity\" the other six")
+	flags.Uint8Var((*uint8)(&o.Level), "level", 0, "found the cluster at this level (default: the least that its nodes need)")
+	// This tries the change of formats beside every sort of fault. It is off because most clusters stay at one level. CI runs it; use it after a change to a format. See journal/level-3.md.
+	flags.BoolVar(&o.Finalise, "finalise", false, "raise the cluster to the newest level amid its faults")
 	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off, also in CI's
 	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
 	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
-	flags.Uint8Var((*uint8)(&o.Level), "level", 0, "found the cluster at this level (default: the least that its nodes need)")
 	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
 	// This tries a restore from the middle of every sort of fault.
 	// It is off because such a run does not check how a cluster heals. A long test runs it. Use it after a change to the restore, or to what a log means. See journal/restore.md.
 	flags.BoolVar(&o.Restore, "restore", false, "end each run in a disaster amid its faults, restore the cluster, and check every answer")
-	cmd.MarkFlagsMutuallyExclusive("restore", "fault")
+	cmd.MarkFlagsMutuallyExclusive("restore", "fault", "finalise")
 	flags.StringSliceVar(&o.with, "with", nil, "have these of the random faults often, even if they are not in the usual mix")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
 	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")

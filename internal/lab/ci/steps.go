@@ -14,8 +14,9 @@ import (
 // These do not follow the number of cores, or giving a step fewer cores would ease it.
 const (
 	simSeeds        = 400 // at the newest level, at which every new cluster is founded
+	finalisedSeeds  = 80  // from the level before, which is raised amid the faults
 	olderSeeds      = 80  // at the least level that each seed's nodes need, as in a cluster that is not yet finalised
-	waitsSeeds      = 12  // at each of those
+	waitsSeeds      = 12  // at the newest level, and at the least
 	chaosPerSecond  = 3200
 	faultsPerSecond = 8000
 	fuzzInputs      = 20000
@@ -205,6 +206,9 @@ func (p *planner) labRuns() []*job {
 	}
 	older := func(j *job) *job { j.name = "older levels"; return j }
 
+	finalised := lab("sim", "sim --level %d --finalise --seeds %d --json", release.Newest-1, finalisedSeeds)
+	finalised.name = "finalised amid faults"
+
 	chaos := lab("chaos", "chaos --rate %d --duration 60s --json", chaosPerSecond)
 	chaos.lane, chaos.lacks = loaded, p.lacksCores(loadCores)
 
@@ -217,6 +221,7 @@ func (p *planner) labRuns() []*job {
 	return []*job{
 		lab("sim", "sim --level %d --seeds %d --json", release.Newest, simSeeds),
 		older(lab("sim", "sim --seeds %d --json", olderSeeds)),
+		finalised,
 		lab("waits", "sim --level %d --fault each --whole --seeds %d --json", release.Newest, waitsSeeds),
 		older(lab("waits", "sim --fault each --whole --seeds %d --json", waitsSeeds)),
 		chaos, faults,

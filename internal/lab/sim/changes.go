@@ -41,7 +41,7 @@ func (p *plan) withSpares() protocol.Layout {
 }
 
 func (c *changer) start() {
-	if c.plan.changes == 0 && !c.plan.successions {
+	if c.plan.changes == 0 && !c.plan.successions && !c.Finalise {
 		return
 	}
 	for _, n := range c.cluster.nodes {

@@ -6,6 +6,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
@@ -72,5 +73,6 @@ func (n *node) report() health.Report {
 		r.Copy = &health.Copy{Complete: !n.Node.Role.HasLog()}
 	}
 	r.MapVersion, r.MapHash = l.version.Version, l.hash
+	r.Program = health.Program{Release: "simulated", Levels: release.Own()}
 	return r
 }
