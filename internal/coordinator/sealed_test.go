@@ -1,9 +1,19 @@
 package coordinator
 
-import "testing"
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/coordinator/outcome"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
 
 func TestVolumesTakeOnlyOneReader(t *testing.T) {
 	in := &intake{common: new(common), volumeReads: make([]read, maxReaders*readsPerJob)}
+	var err error
+	if in.ledger.outcomes, err = outcome.Open(nil, storage.Checkpoint{}, outcome.Options{BucketSeconds: 1}); err != nil {
+		t.Fatal(err)
+	}
+	in.ledger.outcomes.SealBefore(1)
 	in.startReads()
 	in.startReads()
 	in.reads = make([]read, maxReaders*readsPerJob)

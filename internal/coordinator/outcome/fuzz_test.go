@@ -61,7 +61,9 @@ func FuzzSealed(f *testing.F) {
 		dir, tag := world.NewDisk(1).FS(), random(n)
 		blob, err := storage.WriteBlob(dir, "sealed-0", content)
 		check(t, err)
-		answer, err := sealedBlob{Blob: blob}.search(dir, 0, &name{tag: tag})
+		r := sealedReader{dir: dir}
+		defer r.close()
+		answer, err := r.searchIn(sealedBlob{Blob: blob}, 0)(&name{tag: tag})
 		if answer != 0 && (err != nil || !bytes.Contains(content, slices.Concat(tag[4:], tag[:4]))) {
 			t.Errorf("answer %d, %v for a payment that may not be there", answer, err)
 		}

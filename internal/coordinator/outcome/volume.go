@@ -1,8 +1,10 @@
 package outcome
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -48,30 +50,45 @@ func volumeFront(buckets []sealedBlob) []byte {
 	return binary.BigEndian.AppendUint64(front, checksum(buckets[0].first, indexBlock, front))
 }
 
+// A span is where a bucket is in a file.
+type span struct{ bucket, offset, size int64 }
+
+// spanOf returns zero for a bucket that had no outcomes.
+func spanOf(spans []span, bucket int64) span {
+	if i, found := slices.BinarySearchFunc(spans, bucket, func(s span, n int64) int { return cmp.Compare(s.bucket, n) }); found {
+		return spans[i]
+	}
+	return span{}
+}
+
 // locate finds a bucket in a volume. The size is 0 after an error, or if the
 // bucket had no outcomes.
 func (s sealedBlob) locate(file storage.File, bucket int64) (offset, size int64, err error) {
+	spans, err := s.readSpans(file)
+	at := spanOf(spans, bucket)
+	return at.offset, at.size, err
+}
+
+// readSpans returns a volume's buckets, in ascending order.
+func (s sealedBlob) readSpans(file storage.File) ([]span, error) {
 	index, err := s.readIndex(file)
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	end := int64(indexOffset + len(index) + checksumBytes)
+	spans, end := make([]span, 0, len(index)/2), int64(indexOffset+len(index)+checksumBytes)
 	err = wire.Unmarshal(index, func(c *wire.Codec) {
 		for number := s.first; c.More(); {
 			var step, n int64
 			wire.Numbers(c, &step, &n)
+			c.Require(n > 0 && n <= s.Size-end && (number+step > number || len(spans) == 0))
 			number += step
-			c.Require(n > 0 && n <= s.Size-end)
-			if number == bucket {
-				offset, size = end, n
-			}
-			end += n
+			spans, end = append(spans, span{number, end, n}), end+n
 		}
 	})
 	if err != nil || end != s.Size {
-		return 0, 0, damaged("the index of %s is malformed", s.Name())
+		return nil, damaged("the index of %s is malformed", s.Name())
 	}
-	return offset, size, nil
+	return spans, nil
 }
 
 func (s sealedBlob) readIndex(file storage.File) ([]byte, error) {
