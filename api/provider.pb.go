@@ -1127,8 +1127,10 @@ func (x *Ref) GetDigest() string {
 }
 
 type OutcomesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          []*Ref                 `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  []*Ref                 `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	// In place of refs: 40 bytes for each, as in a stream. Send none until a response has had takes_packed.
+	PackedRefs    []byte `protobuf:"bytes,2,opt,name=packed_refs,json=packedRefs,proto3" json:"packed_refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,10 +1172,21 @@ func (x *OutcomesRequest) GetRefs() []*Ref {
 	return nil
 }
 
+func (x *OutcomesRequest) GetPackedRefs() []byte {
+	if x != nil {
+		return x.PackedRefs
+	}
+	return nil
+}
+
 type OutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each reference, in order.
-	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// In place of outcomes, if the references were packed.
+	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
+	// The validator takes packed_refs and packed_coins.
+	TakesPacked   bool `protobuf:"varint,3,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1226,20 @@ func (x *OutcomesResponse) GetOutcomes() []*Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *OutcomesResponse) GetReasons() []Reason {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
+func (x *OutcomesResponse) GetTakesPacked() bool {
+	if x != nil {
+		return x.TakesPacked
+	}
+	return false
 }
 
 type Outcome struct {
@@ -1356,8 +1383,10 @@ func (x *Coin) GetAuthority() bool {
 }
 
 type CoinsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coins         []*Coin                `protobuf:"bytes,1,rep,name=coins,proto3" json:"coins,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Coins []*Coin                `protobuf:"bytes,1,rep,name=coins,proto3" json:"coins,omitempty"`
+	// In place of coins: their bytes, as in a payment, end to end. Send none until a response has had takes_packed.
+	PackedCoins   []byte `protobuf:"bytes,2,opt,name=packed_coins,json=packedCoins,proto3" json:"packed_coins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,10 +1428,19 @@ func (x *CoinsRequest) GetCoins() []*Coin {
 	return nil
 }
 
+func (x *CoinsRequest) GetPackedCoins() []byte {
+	if x != nil {
+		return x.PackedCoins
+	}
+	return nil
+}
+
 type CoinsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each coin, in order.
-	States        []CoinState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	States []CoinState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	// The validator takes packed_refs and packed_coins.
+	TakesPacked   bool `protobuf:"varint,2,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,6 +1480,13 @@ func (x *CoinsResponse) GetStates() []CoinState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *CoinsResponse) GetTakesPacked() bool {
+	if x != nil {
+		return x.TakesPacked
+	}
+	return false
 }
 
 type ProofsRequest struct {
@@ -1817,11 +1862,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x06credit\x18\x06 \x01(\x04R\x06credit\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"W\n" +
 	"\x0fOutcomesRequest\x12#\n" +
-	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\"C\n" +
+	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\x12\x1f\n" +
+	"\vpacked_refs\x18\x02 \x01(\fR\n" +
+	"packedRefs\"\x94\x01\n" +
 	"\x10OutcomesResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\x12,\n" +
+	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12!\n" +
+	"\ftakes_packed\x18\x03 \x01(\bR\vtakesPacked\"a\n" +
 	"\aOutcome\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xc5\x01\n" +
@@ -1834,11 +1883,13 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\x04R\x05value\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\bR\tauthorityB\b\n" +
 	"\x06_indexB\x0e\n" +
-	"\f_key_version\"6\n" +
+	"\f_key_version\"Y\n" +
 	"\fCoinsRequest\x12&\n" +
-	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\">\n" +
+	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\x12!\n" +
+	"\fpacked_coins\x18\x02 \x01(\fR\vpackedCoins\"a\n" +
 	"\rCoinsResponse\x12-\n" +
-	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\"4\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\x12!\n" +
+	"\ftakes_packed\x18\x02 \x01(\bR\vtakesPacked\"4\n" +
 	"\rProofsRequest\x12#\n" +
 	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\";\n" +
 	"\x0eProofsResponse\x12)\n" +
@@ -1956,32 +2007,33 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	1,  // 6: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
 	13, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
 	16, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	0,  // 9: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 10: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	17, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 12: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	13, // 13: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
-	22, // 14: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
-	23, // 15: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
-	3,  // 16: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	9,  // 17: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	11, // 18: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	14, // 19: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	18, // 20: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	20, // 21: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	24, // 22: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	4,  // 23: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	10, // 24: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	12, // 25: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	15, // 26: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	19, // 27: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	21, // 28: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	25, // 29: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 9: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
+	0,  // 10: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 11: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	17, // 12: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 13: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	13, // 14: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	22, // 15: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	23, // 16: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 17: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	9,  // 18: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	11, // 19: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	14, // 20: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	18, // 21: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	20, // 22: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	24, // 23: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	4,  // 24: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	10, // 25: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	12, // 26: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	15, // 27: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	19, // 28: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	21, // 29: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	25, // 30: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }

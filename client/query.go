@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/money"
 )
 
@@ -128,80 +126,12 @@ func (c *Client) agreedOutcomes(ctx context.Context, refs []money.Ref) ([]Result
 	return results, err
 }
 
-func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, error) {
-	return askEach(ctx, c, refs, api.NewRef, func(ctx context.Context, v validator, refs []*api.Ref) ([]Result, error) {
-		response, err := v.provider.Outcomes(ctx, connect.NewRequest(&api.OutcomesRequest{Refs: refs}))
-		if err != nil {
-			return nil, err
-		}
-		results := make([]Result, len(response.Msg.Outcomes))
-		for i, outcome := range response.Msg.Outcomes {
-			results[i] = Result{Reason: outcome.Reason, Site: v.site}
-		}
-		return results, nil
-	})
-}
-
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
 	if c.wantsTwoSites(ctx) {
 		return askSameLedger(ctx, c, c.agreement.coins, coins)
 	}
 	return c.coins.ask(ctx, coins)
-}
-
-func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinState, error) {
-	return askEach(ctx, c, coins, coinMessage, func(ctx context.Context, v validator, coins []*api.Coin) ([]api.CoinState, error) {
-		response, err := v.provider.Coins(ctx, connect.NewRequest(&api.CoinsRequest{Coins: coins}))
-		if err != nil {
-			return nil, err
-		}
-		return response.Msg.States, nil
-	})
-}
-
-// coinMessage means every field of a coin, even a value of 0.
-func coinMessage(coin money.Coin) *api.Coin {
-	m := api.NewCoin(coin)
-	m.Authority = coin.Value == 0
-	return m
-}
-
-// itemsPerQuestion keeps a request within api.MaxRequestBytes, even if every
-// coin has the longest possible address.
-const itemsPerQuestion = 1024
-
-// requestOverheadBytes is about what a request's headers and framing take.
-const requestOverheadBytes = 128
-
-// askEach asks about any number of items, in requests of a bounded size.
-func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c *Client, items []Item, encode func(Item) Message,
-	call func(context.Context, validator, []Message) ([]Answer, error),
-) ([]Answer, error) {
-	var all []Answer
-	for chunk := range slices.Chunk(items, itemsPerQuestion) {
-		messages, bytes := make([]Message, len(chunk)), requestOverheadBytes
-		for i, item := range chunk {
-			messages[i] = encode(item)
-			bytes += proto.Size(messages[i])
-		}
-		question := func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) }
-		var answers []Answer
-		var err error
-		if c.wantsTwoSites(ctx) {
-			answers, err = askTwo(ctx, c, len(chunk), bytes, question)
-		} else {
-			answers, err = askInTurn(ctx, c, sender.SilentAfter, bytes, question)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(answers) != len(chunk) {
-			return nil, fmt.Errorf("a validator gave %d answers to %d questions", len(answers), len(chunk))
-		}
-		all = append(all, answers...)
-	}
-	return all, nil
 }
 
 // liveValidator returns one that answers, at a site which has not been tried.

@@ -30,8 +30,8 @@ func fiveSites(t *testing.T, room int64) *Client {
 
 // askAbout asks about a hundred payments, at sites that answer when serve returns.
 func askAbout(ctx context.Context, c *Client, serve func(context.Context, validator) error) error {
-	_, err := askEach(ctx, c, make([]money.Ref, 100), api.NewRef, func(ctx context.Context, v validator, refs []*api.Ref) ([]bool, error) {
-		return make([]bool, len(refs)), serve(ctx, v)
+	_, err := askEach(ctx, c, make([]money.Ref, 100), outcomesRequest, func(ctx context.Context, v validator, request *api.OutcomesRequest) ([]bool, error) {
+		return make([]bool, len(request.Refs)), serve(ctx, v)
 	})
 	return err
 }
