@@ -295,6 +295,70 @@ func (CoinState) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{2}
 }
 
+type TurnVerdict int32
+
+const (
+	// The turn's shard did not answer in time, or the provider is over its limit. Send the same bytes again.
+	TurnVerdict_TURN_VERDICT_UNSPECIFIED TurnVerdict = 0
+	// The store's turn is the one that it asked for.
+	TurnVerdict_TURN_VERDICT_WON TurnVerdict = 1
+	// Another copy of the store has gone further.
+	TurnVerdict_TURN_VERDICT_LOST TurnVerdict = 2
+	// The turn has come back from a backup. Sign the advance again, with the response's restore.
+	TurnVerdict_TURN_VERDICT_RESTORED TurnVerdict = 3
+	// The store has no turn yet, and its shard has room for no more.
+	TurnVerdict_TURN_VERDICT_FULL TurnVerdict = 4
+	// The cluster is below level 3.
+	TurnVerdict_TURN_VERDICT_NOT_IN_USE TurnVerdict = 5
+)
+
+// Enum value maps for TurnVerdict.
+var (
+	TurnVerdict_name = map[int32]string{
+		0: "TURN_VERDICT_UNSPECIFIED",
+		1: "TURN_VERDICT_WON",
+		2: "TURN_VERDICT_LOST",
+		3: "TURN_VERDICT_RESTORED",
+		4: "TURN_VERDICT_FULL",
+		5: "TURN_VERDICT_NOT_IN_USE",
+	}
+	TurnVerdict_value = map[string]int32{
+		"TURN_VERDICT_UNSPECIFIED": 0,
+		"TURN_VERDICT_WON":         1,
+		"TURN_VERDICT_LOST":        2,
+		"TURN_VERDICT_RESTORED":    3,
+		"TURN_VERDICT_FULL":        4,
+		"TURN_VERDICT_NOT_IN_USE":  5,
+	}
+)
+
+func (x TurnVerdict) Enum() *TurnVerdict {
+	p := new(TurnVerdict)
+	*p = x
+	return p
+}
+
+func (x TurnVerdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TurnVerdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_provider_proto_enumTypes[3].Descriptor()
+}
+
+func (TurnVerdict) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_provider_proto_enumTypes[3]
+}
+
+func (x TurnVerdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TurnVerdict.Descriptor instead.
+func (TurnVerdict) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{3}
+}
+
 type InfoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1650,6 +1714,120 @@ func (x *Attestation) GetSignature() []byte {
 	return nil
 }
 
+type AdvanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed bytes, as package internal/provider/turn defines them.
+	Advance       []byte `protobuf:"bytes,1,opt,name=advance,proto3" json:"advance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceRequest) Reset() {
+	*x = AdvanceRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRequest) ProtoMessage() {}
+
+func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AdvanceRequest) GetAdvance() []byte {
+	if x != nil {
+		return x.Advance
+	}
+	return nil
+}
+
+type AdvanceResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict TurnVerdict            `protobuf:"varint,1,opt,name=verdict,proto3,enum=kestrel.v1.TurnVerdict" json:"verdict,omitempty"`
+	// If the advance is lost: the present turn's epoch, and its filter of revoked callers.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revoked       []byte `protobuf:"bytes,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Restore       uint64 `protobuf:"varint,4,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceResponse) Reset() {
+	*x = AdvanceResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceResponse) ProtoMessage() {}
+
+func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
+func (*AdvanceResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AdvanceResponse) GetVerdict() TurnVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return TurnVerdict_TURN_VERDICT_UNSPECIFIED
+}
+
+func (x *AdvanceResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AdvanceResponse) GetRevoked() []byte {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *AdvanceResponse) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many successions the caller knows of.
@@ -1660,7 +1838,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1850,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1863,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -1705,7 +1883,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1895,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1908,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -1849,7 +2027,14 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"=\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"*\n" +
+	"\x0eAdvanceRequest\x12\x18\n" +
+	"\aadvance\x18\x01 \x01(\fR\aadvance\"\x8e\x01\n" +
+	"\x0fAdvanceResponse\x121\n" +
+	"\averdict\x18\x01 \x01(\x0e2\x17.kestrel.v1.TurnVerdictR\averdict\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\fR\arevoked\x12\x18\n" +
+	"\arestore\x18\x04 \x01(\x04R\arestore\"=\n" +
 	"\x0eLineageRequest\x12+\n" +
 	"\x11known_successions\x18\x01 \x01(\rR\x10knownSuccessions\"+\n" +
 	"\x0fLineageResponse\x12\x18\n" +
@@ -1894,7 +2079,14 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +
 	"\x11COIN_STATE_ABSENT\x10\x02\x12\x18\n" +
-	"\x14COIN_STATE_TRY_AGAIN\x10\x032\x8c\x04\n" +
+	"\x14COIN_STATE_TRY_AGAIN\x10\x03*\xa7\x01\n" +
+	"\vTurnVerdict\x12\x1c\n" +
+	"\x18TURN_VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10TURN_VERDICT_WON\x10\x01\x12\x15\n" +
+	"\x11TURN_VERDICT_LOST\x10\x02\x12\x19\n" +
+	"\x15TURN_VERDICT_RESTORED\x10\x03\x12\x15\n" +
+	"\x11TURN_VERDICT_FULL\x10\x04\x12\x1b\n" +
+	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xd5\x04\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
@@ -1902,7 +2094,8 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12G\n" +
-	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
+	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\aAdvance\x12\x1a.kestrel.v1.AdvanceRequest\x1a\x1b.kestrel.v1.AdvanceResponse\"\x03\x90\x02\x02B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
 var (
 	file_kestrel_v1_provider_proto_rawDescOnce sync.Once
@@ -1916,72 +2109,78 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_provider_proto_rawDescData
 }
 
-var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
 	(CoinState)(0),               // 2: kestrel.v1.CoinState
-	(*InfoRequest)(nil),          // 3: kestrel.v1.InfoRequest
-	(*InfoResponse)(nil),         // 4: kestrel.v1.InfoResponse
-	(*SignedRoll)(nil),           // 5: kestrel.v1.SignedRoll
-	(*RollSignature)(nil),        // 6: kestrel.v1.RollSignature
-	(*ValidatorAddress)(nil),     // 7: kestrel.v1.ValidatorAddress
-	(*Limits)(nil),               // 8: kestrel.v1.Limits
-	(*SubmitRequest)(nil),        // 9: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 10: kestrel.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),  // 11: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 12: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 13: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 14: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 15: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 16: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 17: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 18: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 19: kestrel.v1.CoinsResponse
-	(*ProofsRequest)(nil),        // 20: kestrel.v1.ProofsRequest
-	(*ProofsResponse)(nil),       // 21: kestrel.v1.ProofsResponse
-	(*Proof)(nil),                // 22: kestrel.v1.Proof
-	(*Attestation)(nil),          // 23: kestrel.v1.Attestation
-	(*LineageRequest)(nil),       // 24: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 25: kestrel.v1.LineageResponse
+	(TurnVerdict)(0),             // 3: kestrel.v1.TurnVerdict
+	(*InfoRequest)(nil),          // 4: kestrel.v1.InfoRequest
+	(*InfoResponse)(nil),         // 5: kestrel.v1.InfoResponse
+	(*SignedRoll)(nil),           // 6: kestrel.v1.SignedRoll
+	(*RollSignature)(nil),        // 7: kestrel.v1.RollSignature
+	(*ValidatorAddress)(nil),     // 8: kestrel.v1.ValidatorAddress
+	(*Limits)(nil),               // 9: kestrel.v1.Limits
+	(*SubmitRequest)(nil),        // 10: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 11: kestrel.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),  // 12: kestrel.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil), // 13: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 14: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 15: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 16: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 17: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 18: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 19: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 20: kestrel.v1.CoinsResponse
+	(*ProofsRequest)(nil),        // 21: kestrel.v1.ProofsRequest
+	(*ProofsResponse)(nil),       // 22: kestrel.v1.ProofsResponse
+	(*Proof)(nil),                // 23: kestrel.v1.Proof
+	(*Attestation)(nil),          // 24: kestrel.v1.Attestation
+	(*AdvanceRequest)(nil),       // 25: kestrel.v1.AdvanceRequest
+	(*AdvanceResponse)(nil),      // 26: kestrel.v1.AdvanceResponse
+	(*LineageRequest)(nil),       // 27: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 28: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
-	8,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
-	7,  // 1: kestrel.v1.InfoResponse.validators:type_name -> kestrel.v1.ValidatorAddress
-	5,  // 2: kestrel.v1.InfoResponse.roll:type_name -> kestrel.v1.SignedRoll
-	6,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
+	9,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
+	8,  // 1: kestrel.v1.InfoResponse.validators:type_name -> kestrel.v1.ValidatorAddress
+	6,  // 2: kestrel.v1.InfoResponse.roll:type_name -> kestrel.v1.SignedRoll
+	7,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
 	0,  // 4: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
 	1,  // 5: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
 	1,  // 6: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	13, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	16, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	14, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	17, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
 	0,  // 9: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
 	1,  // 10: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	17, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	18, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
 	2,  // 12: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	13, // 13: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
-	22, // 14: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
-	23, // 15: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
-	3,  // 16: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	9,  // 17: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	11, // 18: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	14, // 19: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	18, // 20: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	20, // 21: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	24, // 22: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	4,  // 23: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	10, // 24: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	12, // 25: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	15, // 26: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	19, // 27: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	21, // 28: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	25, // 29: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 13: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	23, // 14: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	24, // 15: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 16: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
+	4,  // 17: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	10, // 18: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	12, // 19: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	15, // 20: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	19, // 21: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	21, // 22: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	27, // 23: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	25, // 24: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
+	5,  // 25: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	11, // 26: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	13, // 27: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	16, // 28: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	20, // 29: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	22, // 30: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	28, // 31: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	26, // 32: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -1995,8 +2194,8 @@ func file_kestrel_v1_provider_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      4,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -83,7 +83,8 @@ func tryAgain[Answer any]() Answer {
 	if answer, ok := any(api.CoinState_COIN_STATE_TRY_AGAIN).(Answer); ok {
 		return answer
 	}
-	return any(Result{Reason: api.Reason_REASON_UNAVAILABLE}).(Answer)
+	answer, _ := any(Result{Reason: api.Reason_REASON_UNAVAILABLE}).(Answer) // or else the zero [TurnAnswer]
+	return answer
 }
 
 // isRefusal reports whether an answer says nothing of its item.
@@ -91,7 +92,7 @@ func isRefusal[Answer any](answer Answer) bool {
 	if r, ok := any(answer).(Result); ok {
 		return r.WorthRetrying() && r.Reason != api.Reason_REASON_UNDECIDED
 	}
-	return any(answer) == api.CoinState_COIN_STATE_TRY_AGAIN
+	return any(answer) == api.CoinState_COIN_STATE_TRY_AGAIN || any(answer) == TurnAnswer{}
 }
 
 // shares reports whether a list has any of the agreed answers that is no refusal.

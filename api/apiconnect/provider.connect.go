@@ -49,6 +49,8 @@ const (
 	ProviderServiceProofsProcedure = "/kestrel.v1.ProviderService/Proofs"
 	// ProviderServiceLineageProcedure is the fully-qualified name of the ProviderService's Lineage RPC.
 	ProviderServiceLineageProcedure = "/kestrel.v1.ProviderService/Lineage"
+	// ProviderServiceAdvanceProcedure is the fully-qualified name of the ProviderService's Advance RPC.
+	ProviderServiceAdvanceProcedure = "/kestrel.v1.ProviderService/Advance"
 )
 
 // ProviderServiceClient is a client for the kestrel.v1.ProviderService service.
@@ -72,6 +74,8 @@ type ProviderServiceClient interface {
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
+	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.
+	Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error)
 }
 
 // NewProviderServiceClient constructs a client for the kestrel.v1.ProviderService service. By
@@ -133,6 +137,13 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		advance: connect.NewClient[api.AdvanceRequest, api.AdvanceResponse](
+			httpClient,
+			baseURL+ProviderServiceAdvanceProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Advance")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -145,6 +156,7 @@ type providerServiceClient struct {
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
 	proofs       *connect.Client[api.ProofsRequest, api.ProofsResponse]
 	lineage      *connect.Client[api.LineageRequest, api.LineageResponse]
+	advance      *connect.Client[api.AdvanceRequest, api.AdvanceResponse]
 }
 
 // Info calls kestrel.v1.ProviderService.Info.
@@ -182,6 +194,11 @@ func (c *providerServiceClient) Lineage(ctx context.Context, req *connect.Reques
 	return c.lineage.CallUnary(ctx, req)
 }
 
+// Advance calls kestrel.v1.ProviderService.Advance.
+func (c *providerServiceClient) Advance(ctx context.Context, req *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error) {
+	return c.advance.CallUnary(ctx, req)
+}
+
 // ProviderServiceHandler is an implementation of the kestrel.v1.ProviderService service.
 type ProviderServiceHandler interface {
 	// Info describes the network. It needs no majority, and an auditor may call it too.
@@ -203,6 +220,8 @@ type ProviderServiceHandler interface {
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
+	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.
+	Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error)
 }
 
 // NewProviderServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -260,6 +279,13 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	providerServiceAdvanceHandler := connect.NewUnaryHandler(
+		ProviderServiceAdvanceProcedure,
+		svc.Advance,
+		connect.WithSchema(providerServiceMethods.ByName("Advance")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.ProviderService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ProviderServiceInfoProcedure:
@@ -276,6 +302,8 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceProofsHandler.ServeHTTP(w, r)
 		case ProviderServiceLineageProcedure:
 			providerServiceLineageHandler.ServeHTTP(w, r)
+		case ProviderServiceAdvanceProcedure:
+			providerServiceAdvanceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -311,4 +339,8 @@ func (UnimplementedProviderServiceHandler) Proofs(context.Context, *connect.Requ
 
 func (UnimplementedProviderServiceHandler) Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Lineage is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Advance is not implemented"))
 }

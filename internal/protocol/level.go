@@ -15,6 +15,10 @@ var laterKinds = [kindCount]struct {
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
+
+	KindAdvance:        {level: release.Columns},
+	KindAdvanced:       {level: release.Columns},
+	KindChunkWithTurns: {level: release.Columns, revises: KindChunk},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

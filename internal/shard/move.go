@@ -205,6 +205,7 @@ func (o *ownership) dropCopy() {
 	for _, r := range o.move.Ranges {
 		if !o.owns(r) {
 			o.set.Clear(int(r))
+			delete(o.turns, r)
 		}
 	}
 }
@@ -272,6 +273,7 @@ func (o *ownership) take(m *protocol.Chunk) {
 			set.Remove(h)
 		}
 	}
+	o.takeTurns(m.Turns)
 	if m.Last {
 		in.end, in.digest = m.Index+1, m.Digest
 	}
@@ -306,7 +308,7 @@ func (o *ownership) digestOfRanges() (digest uint64) {
 	for _, r := range o.move.Ranges {
 		digest += o.set.PartDigest(int(r))
 	}
-	return digest
+	return digest + o.turns.digest(o.move.Ranges)
 }
 
 // codeStage writes how far the latest move has come.

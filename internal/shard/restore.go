@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/replica/witness"
@@ -165,10 +166,15 @@ func (f *Follower) OwnedThroughout() []bool {
 	return owned
 }
 
-// Restored returns the first checkpoint of a shard, given that of its coins. The table's move
+// Restored returns the first checkpoint of a shard, given that of its coins, and all shards' turns. The table's move
 // must not be zero, since a checkpoint leaves out the ranges that have never moved.
-func Restored(cfg Config, level release.Level, owners protocol.Owners, coins storage.Checkpoint) storage.Checkpoint {
+func Restored(cfg Config, level release.Level, owners protocol.Owners, coins storage.Checkpoint, turns []turn.Held) storage.Checkpoint {
 	s := empty(cfg)
+	for _, h := range turns {
+		if r := cfg.Layout.RangeOfTurn(h.Key); owners.Shards[r] == cfg.Self.Group {
+			s.turns.keep(r, h)
+		}
+	}
 	for r, owner := range owners.Shards {
 		s.ranges.places[r] = protocol.Forward{Range: uint16(r), Shard: owner, Move: owners.Move}
 	}

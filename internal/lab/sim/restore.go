@@ -91,6 +91,7 @@ func (r *run) playRestore() {
 	r.cluster.start()
 	r.Run(r.plan.warmUp)
 	r.traffic.start()
+	r.startStores()
 	r.every(time.Second/2, d.takeBase)
 	if !r.await("finish an audit", patience, func() bool { return len(d.bases) > 0 }) {
 		return

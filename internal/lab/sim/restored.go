@@ -135,6 +135,7 @@ func (d *disaster) checkRestored(ledger *restoring.Ledger) {
 	}
 	if len(r.result.Violations) == 0 {
 		r.checkCoins(coins)
+		d.stores.checkRestored(r)
 	}
 }
 

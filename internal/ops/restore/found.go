@@ -37,6 +37,7 @@ func (w *Ledger) Found(t *protocol.Topology) (map[backup.Group]storage.Checkpoin
 		}
 		w.homes[known].Learn(w.placement.Handovers)
 	}
+	turns := w.restoredTurns()
 	var mu sync.Mutex
 	var writing errgroup.Group
 	writing.SetLimit(runtime.GOMAXPROCS(0))
@@ -55,7 +56,7 @@ func (w *Ledger) Found(t *protocol.Topology) (map[backup.Group]storage.Checkpoin
 		out := w.Out(group)
 		write(group, func() (storage.Checkpoint, error) {
 			coins, err := coinset.Create(out, coinset.Options{PartBits: layout.PartBits}, w.coinsOf(number, start.Owners))
-			return shard.Restored(w.Machines.Shard(number), start.Level, start.Owners, coins), err
+			return shard.Restored(w.Machines.Shard(number), start.Level, start.Owners, coins, turns), err
 		})
 	}
 	for _, h := range w.homes {

@@ -20,6 +20,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/shard"
 	"kestrel.example/kestrel/money"
@@ -71,6 +72,7 @@ type Ledger struct {
 
 	mu      sync.Mutex
 	closers []func()
+	turns   []turn.Held // as the end of each shard's log has them
 }
 
 // NewLedger returns one that has yet to be worked out. The caller closes it.

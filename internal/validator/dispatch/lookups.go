@@ -138,6 +138,7 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 		waiting[q.shard] = waiting[q.shard] || q.left > 0
 		return q.left == 0
 	})
+	d.watchAdvances(now, waiting)
 	for _, shard := range d.known.Load().Shards {
 		d.watch(d.shards, now, shard, waiting[shard])
 	}

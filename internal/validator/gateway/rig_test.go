@@ -19,6 +19,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/internal/validator/audit"
 	"kestrel.example/kestrel/money"
 )
@@ -73,6 +74,10 @@ func (c *fakeCore) Ask(refs []protocol.Ref, reply func(int, protocol.Answer)) {
 }
 
 func (c *fakeCore) Await(refs []protocol.Ref, reply func(int, protocol.Answer)) { c.Ask(refs, reply) }
+
+func (c *fakeCore) Advance(signed turn.Signed, reply func(turn.Answer)) {
+	reply(new(turn.Table).Advance(signed.Advance))
+}
 
 func (c *fakeCore) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
 	c.mu.Lock()
