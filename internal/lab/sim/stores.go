@@ -34,10 +34,10 @@ type store struct {
 	latest  turn.Turn // that any copy has been told it won
 }
 
-// startStores does nothing below the level that has turns.
+// startStores does nothing in a run that stays below the level that has turns.
 func (r *run) startStores() {
 	r.stores = &stores{run: r}
-	for i := 0; i < storeCount && r.Level >= release.Columns; i++ {
+	for i := 0; i < storeCount && (r.Level >= release.Columns || r.Finalise); i++ {
 		seed := binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), r.Rand.Uint64())
 		st := &store{key: ed25519.NewKeyFromSeed(seed), hasTwin: i%2 == 1}
 		r.stores.all = append(r.stores.all, st)
@@ -63,6 +63,16 @@ func (s *stores) goOn(st *store, from turn.Turn, epoch uint64) {
 // ask repeats an advance at one validator after another, until it is won or lost.
 func (s *stores) ask(st *store, a turn.Advance) {
 	latestThen, answered, v := st.latest, false, pick(s.Rand, s.cluster.validators...)
+	if t := v.local.topology; s.Finalise && (t == nil || t.Level < release.Columns) { // as its gateway would say; the map may never be finalised
+		s.After(storePause, func() {
+			if s.stopped {
+				s.busy--
+			} else {
+				s.ask(st, a)
+			}
+		})
+		return
+	}
 	take := func(answer turn.Answer) {
 		if answered || s.all == nil {
 			return
