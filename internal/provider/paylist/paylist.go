@@ -41,9 +41,10 @@ type List struct {
 }
 
 type row struct {
-	line  int
-	text  string // as the file has it
-	cells []string
+	line   int
+	text   string // as the file has it
+	cells  []string
+	quoted []bool // for each cell
 }
 
 func (r row) cell(i int) string {
@@ -83,6 +84,7 @@ func wordsOf(heading string) []string {
 func rowsOf(text string, delimiter rune) (rows []row, _ error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	lines := strings.Split(text, "\n")
 	for {
 		start := reader.InputOffset()
 		cells, err := reader.Read()
@@ -93,11 +95,13 @@ func rowsOf(text string, delimiter rune) (rows []row, _ error) {
 		} else if err != nil {
 			return rows, err
 		}
+		quoted := make([]bool, len(cells))
 		for i := range cells {
-			cells[i] = trim(cells[i])
+			line, column := reader.FieldPos(i)
+			cells[i], quoted[i] = trim(cells[i]), strings.HasPrefix(lines[line-1][min(column-1, len(lines[line-1])):], `"`)
 		}
 		if line, _ := reader.FieldPos(0); strings.Join(cells, "") != "" {
-			rows = append(rows, row{line, strings.Trim(text[start:reader.InputOffset()], "\n"), cells})
+			rows = append(rows, row{line, strings.Trim(text[start:reader.InputOffset()], "\n"), cells, quoted})
 		}
 	}
 }
@@ -148,12 +152,11 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 		total, rows = &rows[last], rows[:last]
 	}
 	list, errs := List{Payees: make([]wallet.Payee, len(rows))}, make([]error, len(rows))
-	shape := l.shapeOf(rows)
 	var checks errgroup.Group
 	for first, step := 0, runtime.GOMAXPROCS(0); first < step; first++ { // checking a key takes 50 µs
 		checks.Go(func() error {
 			for i := first; i < len(rows); i += step {
-				list.Payees[i], errs[i] = l.payee(rows[i], shape, format, issuer)
+				list.Payees[i], errs[i] = l.payee(rows[i], format, issuer)
 			}
 			return nil
 		})
@@ -198,7 +201,7 @@ func (l layout) checkTotal(r row, sum uint64, format Format) error {
 
 var isTotal = regexp.MustCompile(`(?i)^(grand )?(total|sum)s?:?$`)
 
-func (l layout) payee(r row, s shape, format Format, issuer money.Owner) (p wallet.Payee, err error) {
+func (l layout) payee(r row, format Format, issuer money.Owner) (p wallet.Payee, err error) {
 	if err := l.checkQuotes(r); err != nil {
 		return p, err
 	}
@@ -211,7 +214,7 @@ func (l layout) payee(r row, s shape, format Format, issuer money.Owner) (p wall
 	if p.Amount, err = format.amount(r.cell(l.amount)); err != nil {
 		return p, err
 	}
-	if err := l.checkDelimiters(r, s); err != nil {
+	if err := l.checkDelimiters(r); err != nil {
 		return p, err
 	}
 	if !utf8.ValidString(r.cell(l.reference)) {

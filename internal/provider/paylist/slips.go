@@ -14,8 +14,9 @@ import (
 var (
 	errQuoteMark = errors.New(`a quote mark (") there does not enclose one cell: write out what a ditto mark stands for, and remove any other, or save the file from a spreadsheet`)
 
-	isNumber    = regexp.MustCompile(`^\d[\d.,'’\pZ]*$`).MatchString
-	endsInDigit = regexp.MustCompile(`\d$`).MatchString
+	isNumber = regexp.MustCompile(`^\d[\d.,'’\pZ]*$`).MatchString
+	// mayBeAmount is also true of amounts that are refused, since the number before one would be paid in its place.
+	mayBeAmount = regexp.MustCompile(`^[-+(]?(?:\p{Sc}|\p{Lu}{3})?\pZ*-?\d[\d.,'’\pZ]*[-–/)]*\pZ*(?:\p{Sc}|\pL{1,4}\.?)?$`).MatchString
 	// These are what can stand before and after a comma in an amount, as people type one. A dash or a currency may follow it.
 	startOfAmount = regexp.MustCompile(`^\d+([.'’\pZ]\d{3})*$`)
 	restOfAmount  = regexp.MustCompile(`^(\d|\d{2,3}(\.\d+)?)[-–./]*\pZ*(?:\p{Sc}|\pL{1,4}\.?)?$`)
@@ -47,23 +48,6 @@ func (l layout) checkQuotes(r row) error {
 	return nil
 }
 
-// A shape is what all the payees' rows show of how their writer fills a row.
-type shape struct {
-	fewestCells int
-	// digitsBefore says that some cell before an amount ends in a digit.
-	digitsBefore bool
-}
-
-func (l layout) shapeOf(rows []row) (s shape) {
-	for i, r := range rows {
-		if i == 0 || len(r.cells) < s.fewestCells {
-			s.fewestCells = len(r.cells)
-		}
-		s.digitsBefore = s.digitsBefore || l.amount-1 != l.address && endsInDigit(r.cell(l.amount-1))
-	}
-	return s
-}
-
 // mayBeSplit reports whether a cell and the next could be one number with a comma in it.
 func (l layout) mayBeSplit(r row, cell int) bool {
 	start, rest := r.cell(cell), r.cell(cell+1)
@@ -76,40 +60,23 @@ func (l layout) mayBeSplit(r row, cell int) bool {
 	return strings.Contains(withoutBlanks(r.text), withoutBlanks(start+","+rest))
 }
 
-// isSpacedLikeText reports whether the delimiter after a cell has a space after it, as in "May, 2027", though the one after the address has none.
-func (l layout) isSpacedLikeText(r row, cell int) bool {
-	spaced := l.delimiter + " "
-	return r.cell(cell) != "" && strings.Contains(r.text, r.cell(cell)+spaced+r.cell(cell+1)) && !strings.Contains(r.text, r.cell(l.address)+spaced)
-}
-
 func withoutBlanks(text string) string { return strings.Join(strings.FieldsFunc(text, isBlank), "") }
 
 func errTwoReadings(what, one, other string) error {
-	return fmt.Errorf("%s may be %.40q or %.40q: put quotes around it and around any cell that has the delimiter in it, or make the amounts the last column, and give every line one cell for each heading", what, one, other)
+	return fmt.Errorf("%s may be %.40q or %.40q: make the amounts the last column, or put quotes around it and around every cell between the address and it", what, one, other)
 }
 
 // checkDelimiters fails if a delimiter that was meant as text may have split a row's amount, or pushed it into a later column.
-// No other row excuses a split amount, since its writer may have split them all.
-func (l layout) checkDelimiters(r row, s shape) error {
+// No other row is an excuse, since its writer may have made the same slip in all of them.
+func (l layout) checkDelimiters(r row) error {
 	amount := r.cell(l.amount)
 	if l.mayBeSplit(r, l.amount) {
 		return errTwoReadings("its amount", amount, amount+","+r.cell(l.amount+1))
 	}
-	if l.amount <= l.address+1 { // a split before the address would have moved that too
-		return nil
-	}
-	var pushed, splits int
-	if overOthers, overHeadings := len(r.cells)-s.fewestCells, len(r.cells)-len(l.headings.cells); s.digitsBefore || overOthers > 0 && overHeadings > 0 {
-		pushed = max(overOthers, overHeadings)
-	}
+	// A split before the address would have moved that too, and no split makes a cell that is in quotes.
 	for cell := l.address + 1; cell < l.amount; cell++ {
-		if l.mayBeSplit(r, cell) || l.isSpacedLikeText(r, cell) {
-			splits++
-		}
-	}
-	for by := 1; by <= max(pushed, splits); by++ {
-		if later := r.cell(l.amount + by); isNumber(later) {
-			return errTwoReadings("its amount", amount, later)
+		if later := slices.IndexFunc(r.cells[l.amount+1:], mayBeAmount); later >= 0 && r.cells[cell] != "" && !r.quoted[cell] {
+			return errTwoReadings("its amount", amount, r.cells[l.amount+1+later])
 		}
 	}
 	return nil

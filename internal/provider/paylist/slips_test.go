@@ -75,8 +75,8 @@ func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
 		"address,amount,reference\nANN,500,31.01.2027\nBOB,7\n",
 		"address,amount,reference\nANN,500.00,101\nBOB,7.00\n",
 		"address;amount;reference\nANN;500;101\nBOB;7\n",
-		"address,name,amount,reference\nANN,Ann,500,1042\nBOB,Bob,7\n",
-		"address,name,amount,reference\nANN,Ann,500,1042,\nBOB,Bob,7,1043,\n",
+		"address,name,amount,reference\nANN,\"Ann\",500,1042\nBOB,Bob,7\n",
+		"address,name,amount,reference\nANN,,500,1042,\nBOB, \"Bob\",7,1043,\n",
 		"Address,Amount,Amount (USD),Value\nANN,500,5500,x\nBOB,7,7.7,y\n",
 		"Address,Sum,Summary\nANN,500,x\nBOB,7,y\n",
 		"Address,Value,Value date\nANN,500,2027-01-09\nBOB,7,2027-01-09\n",
@@ -143,7 +143,7 @@ func TestADelimiterWithASpaceAfterItPushesNoAmountAlong(t *testing.T) {
 		"address;name;id;amount;note\nANN;Ann; Jr;17;500\n":                             `line 2: its amount may be "17" or "500"`,
 	})
 	for _, text := range []string{
-		"address, name, amount, reference\nANN, Ann, 500, 1042\nBOB, Bob, 7, 1043\n",
+		"name, address, amount, reference\nAnn, ANN, 500, 1042\nBob, BOB, 7, 1043\n",
 		"address,name,amount,reference\nANN,\"Lee, Ann\",500,1042\nBOB,\"Roy, Bob\",7,1043\n",
 		"address,name,amount,reference\nANN,Ann, 500,May\nBOB,Bob, 7,May\n",
 	} {
@@ -151,4 +151,15 @@ func TestADelimiterWithASpaceAfterItPushesNoAmountAlong(t *testing.T) {
 			t.Errorf("%q pays %d: %v", text, list.Total, err)
 		}
 	}
+}
+
+// A sound list has the same bytes, so neither is paid.
+func TestADelimiterInTextPushesNoAmountAlongHoweverItIsSpaced(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,reference,amount,note\nANN,May,2027,5000\nBOB,May,2027,7000\n": `line 2: its amount may be "2027" or "5000"`,
+		"address, reference, amount, note\nANN, May, 2027, 5000\n":              `its amount may be "2027" or "5000"`,
+		"address;reference;amount;note\nANN;May;2027;5000 EUR\n":                `its amount may be "2027" or "5000 EUR"`,
+		"address,name,id,amount,note\nANN,Lee,Ann,\"1017\",5000\n":              `its amount may be "1017" or "5000"`,
+		"address,reference,amount,a,b\nANN,May,2027,week two,$50\n":             `its amount may be "2027" or "$50"`,
+	})
 }
