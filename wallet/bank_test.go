@@ -112,6 +112,6 @@ func TestAListIsNotPaidAgainUnderItsAlias(t *testing.T) {
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("contents"))), wallet.ErrConflict)
 	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("contents"))), "has been begun under the key")
 	wantError(t, errorOf(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 6}}, wages)), "would pay all its lines again")
-	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), wallet.WithAlias("contents")))
+	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), afterWages, wallet.WithAlias("contents")))
 	wantBalance(t, l, w, 90)
 }

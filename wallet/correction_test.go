@@ -24,6 +24,6 @@ func TestACorrectedCopyOfAnUnfinishedListPaysNoLineAgain(t *testing.T) {
 	check(pay(5, 6))
 	wantBalance(t, l, w, 89)
 	wantError(t, pay(5, 7), "give this list a key")
-	must(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 5}, {To: stranger, Amount: 7}}, wallet.WithKey("next month")))
+	must(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 5}, {To: stranger, Amount: 7}}, wallet.WithKey("next month"), wallet.After(wallet.ContentsKey(linesOf(5, 6)))))
 	wantBalance(t, l, w, 77)
 }

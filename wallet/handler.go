@@ -262,7 +262,7 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	if err != nil {
 		return nil, err
 	}
-	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs))
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs), After(in.After))
 	if in.GiveUp {
 		options = append(options, GiveUp())
 	}

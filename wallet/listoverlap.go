@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/money"
 )
@@ -14,6 +15,7 @@ import (
 //
 //   - a new list is refused if an unfinished one has paid any of its lines, or any of its addresses while its payer has had no outcome;
 //   - an unfinished list pays no more once another, which was under way at the same time, has paid any of the lines that it has left;
+//   - a new list is refused if a recent one has paid any of its lines, unless the payer shows that it has heard of that: the wallet cannot see a reply being lost;
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
 // A list is unfinished until its payer has been told the outcome. That the wallet has paid it all by itself shows the payer nothing.
@@ -76,12 +78,17 @@ func (a account) addList(key string) (number uint64, beside []string) {
 func (a account) listsAfter(own keyUse) []string {
 	return slices.DeleteFunc(a.listKeys(), func(key string) bool {
 		use, _ := a.keyRow(key)
-		byNumber, byTime := cmp.Compare(use.Number, own.Number), cmp.Compare(use.Began, own.Began)
-		if use.Number == 0 || own.Number == 0 { // an earlier release numbers no list, and may have had the store at any time
-			return cmp.Or(byTime, byNumber) <= 0
-		}
-		return cmp.Or(byNumber, byTime) <= 0
+		return compareLists(use, own) <= 0
 	})
+}
+
+// compareLists puts two lists in the order in which they were begun.
+func compareLists(x, y keyUse) int {
+	byNumber, byTime := cmp.Compare(x.Number, y.Number), cmp.Compare(x.Began, y.Began)
+	if x.Number == 0 || y.Number == 0 { // an earlier release numbers no list, and may have had the store at any time
+		return cmp.Or(byTime, byNumber)
+	}
+	return cmp.Or(byNumber, byTime)
 }
 
 // listKeys returns the key of every list that has a payment.
@@ -190,7 +197,7 @@ func (r *listRun) refusedAtOnceBy(a account, keys []string) []string {
 var errUnfinishedList = errors.New("the unfinished list")
 
 // checkListIsNew is for a list whose key has no row.
-func (r *listRun) checkListIsNew(a account) error {
+func (r *listRun) checkListIsNew(a account, now time.Time) error {
 	for _, other := range r.refusedAtOnceBy(a, a.unfinishedLists()) {
 		if !r.mayRepeat(a, other) {
 			continue
@@ -205,10 +212,43 @@ func (r *listRun) checkListIsNew(a account) error {
 		return fmt.Errorf("%w: %d of these lines have been paid in the list %q, which was under way when this one came: if both are meant, repeat this one", ErrConflict, shared, other)
 	}
 	if !r.key.namesContents() {
-		return nil
+		return r.checkRepeatsAreMeant(a, now)
 	}
 	if other, shared := a.firstToShare(a.listKeys(), r.batches); other != "" {
-		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: take them out, or give this list a key to pay them again", ErrConflict, shared, other)
+		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: take them out, or give this list a key and --after to pay them again", ErrConflict, shared, other)
+	}
+	return nil
+}
+
+// recentListAge is how long a list may be mistaken for unpaid. It covers a month, and bounds the history that each new list reads.
+const recentListAge = 35 * 24 * time.Hour
+
+// After tells [Wallet.PayList] the key of the last list whose outcome the payer knows. A new list may repeat lines of that one, and of those before it.
+// Without it, a list is refused if one of the last 35 days has paid any of the same lines, since its payer may never have had that reply.
+func After(key string) PayOption { return func(o *payOptions) { o.after = key } }
+
+// checkRepeatsAreMeant passes over the lists that a call has seen through while this one waited, whose payer evidently means both.
+func (r *listRun) checkRepeatsAreMeant(a account, now time.Time) error {
+	if r.early { // a list for which it may wait is not finished yet
+		return nil
+	}
+	unheard := a.listKeys()
+	if r.options.after != "" {
+		known, used := a.keyRow(normalName(r.options.after))
+		if known.AliasOf != "" || used && known.Terms.List == "" {
+			return invalid(fmt.Errorf("%q is not the key of a list, so none can come after it", r.options.after))
+		} else if used { // a key that the wallet lacks excuses nothing
+			unheard = a.listsAfter(known)
+		}
+	}
+	uses := make(map[string]keyUse)
+	unheard = slices.DeleteFunc(unheard, func(key string) bool {
+		uses[key], _ = a.keyRow(key)
+		return r.seenThrough[key] || now.Sub(time.Unix(uses[key].Began, 0)) > recentListAge
+	})
+	slices.SortFunc(unheard, func(x, y string) int { return compareLists(uses[y], uses[x]) })
+	if other, shared := a.firstToShare(unheard, r.batches); other != "" {
+		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: if this is another try at that, repeat it under its own key to see its outcome; to pay them again, give its key as --after, or as \"after\"", ErrConflict, shared, other)
 	}
 	return nil
 }

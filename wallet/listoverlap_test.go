@@ -30,7 +30,7 @@ func TestAProgramsEditedCopyOfAnUnfinishedListIsRefused(t *testing.T) {
 		wantError(t, errorOf(w.PayList(ctx, l, edited, wallet.WithKey(wallet.ListDigest(edited)))), "unfinished list")
 	}
 	must(w.PayList(ctx, l, linesOf(1, 2, 3, 4), wages))
-	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common")))
+	must(w.PayList(ctx, l, linesOf(1, 1, 1, 9), wallet.WithKey("another, with a line in common"), afterWages))
 	wantSpendable(t, w, 178)
 }
 
@@ -57,7 +57,7 @@ func TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey(t *test
 			wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("again"))), "unfinished list")
 		}
 		must(w.PayList(ctx, l, linesOf(1, 2), wages))
-		must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("next month")))
+		must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("next month"), afterWages))
 		wantSpendable(t, w, 94)
 	})
 }
@@ -118,7 +118,7 @@ func TestLastMonthsReceiptsDoNotPassForAFinishedLists(t *testing.T) {
 	l, ctx, list := newLedger(), t.Context(), linesOf(10)
 	w, contents := funded(t, l, 100), wallet.ContentsKey(list)
 	must(w.PayList(ctx, l, list, wallet.WithKey(contents)))
-	must(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents)))
+	must(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents), wallet.After(contents)))
 	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey(contents))), "has been begun under the key")
 }
 
@@ -170,7 +170,7 @@ func TestAListThatAnEarlierReleaseBeginsAfterTheUpgradeCountsAsUnfinished(t *tes
 	l.after = nil
 	wantError(t, errorOf(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("new"))), "unfinished list")
 	must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("old")))
-	must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("new")))
+	must(w.PayList(ctx, l, linesOf(1, 2), wallet.WithKey("new"), wallet.After("old")))
 }
 
 func TestAnEarlierReleasePaysNoMoreOfAListThatIsGivenUp(t *testing.T) {

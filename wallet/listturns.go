@@ -124,6 +124,7 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 		var mayBePutOff bool
 		wait, err := read(w, func(a account) (wait time.Duration) {
 			met := call.listsMet()
+			run.seenThrough = make(map[string]bool)
 			others := slices.Concat(run.ahead, a.unfinishedLists(), slices.Collect(maps.Keys(met)))
 			slices.Sort(others)
 			run.ahead = slices.DeleteFunc(slices.Compact(others), func(key string) bool {
@@ -134,7 +135,8 @@ func (w *Wallet) awaitListTurn(ctx context.Context, call *listCall, run *listRun
 						mayBePutOff = true
 					}
 				}
-				return mayWait && met[key]
+				run.seenThrough[key] = mayWait && met[key]
+				return run.seenThrough[key]
 			})
 			return wait
 		})

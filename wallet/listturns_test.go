@@ -111,7 +111,9 @@ func TestAListWhoseRepeatsArePutOffIsNotTakenForAbandoned(t *testing.T) {
 			l.after = away
 			wantErrorIs(t, errorOf(w.PayList(ctx, l, linesOf(1, 2, 3), wages)), wallet.ErrPending)
 			l.after = nil
-			second := func() error { return errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), wallet.WithKey("second"))) }
+			second := func() error {
+				return errorOf(w.PayList(ctx, l, linesOf(1, 2, 4), wallet.WithKey("second"), afterWages))
+			}
 			time.AfterFunc(3*time.Second, w.store.NoteListPutOff)
 			wantErrorIs(t, second(), wallet.ErrMaybePaid)
 			if seenThrough {
@@ -154,7 +156,7 @@ func TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated(t *testing.T) {
 					wantSpendable(t, w, 94)
 					must(w.PayList(ctx, l, linesOf(1, 2, 3), wages))
 				}
-				must(w.PayList(ctx, l, linesOf(1, 2, 4), second))
+				must(w.PayList(ctx, l, linesOf(1, 2, 4), second, afterWages))
 				wantSpendable(t, w, 87)
 			})
 		}

@@ -39,6 +39,7 @@ type payOptions struct {
 	lasting          *time.Duration
 	dryRun, giveUp   bool
 	alias, knownAs   string
+	after            string
 
 	payees    []Payee // of a batch
 	deliverTo string

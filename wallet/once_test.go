@@ -12,7 +12,7 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
-var wages = wallet.WithKey("wages of José")
+var wages, afterWages = wallet.WithKey("wages of José"), wallet.After("wages of José")
 
 func TestCallsAtOnceWithOneKeyPayOnce(t *testing.T) {
 	l := newLedger()

@@ -216,6 +216,7 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // until a restore of the cluster has lost some of its lines, or another list has paid some that it had left. Then it pays no more.
 //
 // A list is unfinished until a call has returned its outcome. A new list gives [ErrConflict] if an unfinished one has paid any of its payees.
+// So does one that repeats a line of a finished list, unless it has [After].
 // Without [AlsoKnownAs] or [ContentsKey], a list that differs from the other first waits for it, and is paid if a call under the other's key succeeds meanwhile.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) (_ []PayeeResult, err error) {
 	if o := gatherOptions(options); o.giveUp && !o.dryRun && len(payees) == 0 {
@@ -344,6 +345,8 @@ type listRun struct {
 	early     bool     // it has yet to wait for its turn
 	unpayable error    // why no new list may have these payees
 
+	seenThrough map[string]bool // the lists whose callers were told, while this one waited, that they are paid
+
 	knownNew bool
 	doubted  bool     // the wallet may lack some of the list's payments
 	open     []*batch // those to pay or to finish
@@ -412,7 +415,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a))
+		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a, clusterTime(c.Info())))
 	}
 	return use, used, err
 }

@@ -34,7 +34,7 @@ func TestOnlyTheLostLinesOfAListArePaidUnderANewKey(t *testing.T) {
 	}
 	must(w.PayList(ctx, restored, lost, wallet.WithKey("again")))
 	wantErrorIs(t, errorOf(w.PayList(ctx, restored, list, wages)), wallet.ErrConflict)
-	must(w.PayList(ctx, restored, list, wallet.WithKey("next month")))
+	must(w.PayList(ctx, restored, list, wallet.WithKey("next month"), wallet.After("again")))
 	wantSpendable(t, w, 5000-2002)
 }
 

@@ -59,7 +59,7 @@ func TestAnUnfinishedListIsNotPaidAgainUnderANewKey(t *testing.T) {
 	check(w.Resume(ctx, l))
 	must(w.PayList(ctx, l, list, wallet.WithKey("second try")))
 	wantError(t, errorOf(w.PayList(ctx, l, list, wages)), "the later list")
-	must(w.PayList(ctx, l, list, wallet.WithKey("next month")))
+	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), wallet.After("second try")))
 	wantSpendable(t, w, 80)
 }
 
@@ -277,7 +277,7 @@ func TestLastMonthsReceiptsDoNotPassForAnUnfinishedLists(t *testing.T) {
 	w, contents := funded(t, l, 100), wallet.ContentsKey(list)
 	must(w.PayList(ctx, l, list, wallet.WithKey(contents)))
 	l.before = away
-	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents))), wallet.ErrPending)
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wages, wallet.WithAlias(contents), wallet.After(contents))), wallet.ErrPending)
 	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey(contents))), wallet.ErrConflict)
 }
 
@@ -304,7 +304,7 @@ func TestAListThatIsGivenUpPaysNoMoreAndHoldsUpNoOther(t *testing.T) {
 	wantError(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("next month"))), "--give-up")
 	wantError(t, errorOf(w.PayList(ctx, l, list, wages, wallet.GiveUp())), "given up")
 	wantError(t, errorOf(w.PayList(ctx, l, list, wages)), "given up")
-	must(w.PayList(ctx, l, list, wallet.WithKey("next month")))
+	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), afterWages))
 	wantSpendable(t, w, 2000)
 }
 

@@ -14,7 +14,9 @@ import (
 func TestLastMonthsListDoesNotEndOneThatAnEarlierReleaseBegan(t *testing.T) {
 	l, ctx := newLedger(), t.Context()
 	w := funded(t, l, 100)
-	pay := func(key string) error { return errorOf(w.PayList(ctx, l, linesOf(5, 6), wallet.WithKey(key))) }
+	pay := func(key string) error {
+		return errorOf(w.PayList(ctx, l, linesOf(5, 6), wallet.WithKey(key), wallet.After("jan")))
+	}
 	check(pay("jan"))
 	l.before, l.elapsed = away, 3*time.Second
 	wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrPending) // which holds the only coin

@@ -242,7 +242,9 @@ type Owner struct {
 	Address string   `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Balance *Balance `protobuf:"bytes,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	// AddOwners found the owner there already.
-	Repeated      bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The address with this bank's name, so that payers' banks deliver their receipts here. It is empty unless the service takes those.
+	FullAddress   string `protobuf:"bytes,5,opt,name=full_address,json=fullAddress,proto3" json:"full_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Owner) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *Owner) GetFullAddress() string {
+	if x != nil {
+		return x.FullAddress
+	}
+	return ""
 }
 
 type Request struct {
@@ -594,10 +603,11 @@ func (x *Failure) GetResults() []*PayeeResult {
 }
 
 type Payee struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reference     string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the address names a provider, the receipt is delivered there.
+	To            string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference     string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,7 +1261,9 @@ type MakeRequestRequest struct {
 	// By default in 15 minutes.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Where the payer's service is asked to post the receipt.
-	ReceiptUrl    string `protobuf:"bytes,5,opt,name=receipt_url,json=receiptUrl,proto3" json:"receipt_url,omitempty"`
+	ReceiptUrl string `protobuf:"bytes,5,opt,name=receipt_url,json=receiptUrl,proto3" json:"receipt_url,omitempty"`
+	// Or else have the payer's service deliver it to this bank, which it finds in the directory. Then wait with GetRequest.
+	Deliver       bool `protobuf:"varint,6,opt,name=deliver,proto3" json:"deliver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1333,13 @@ func (x *MakeRequestRequest) GetReceiptUrl() string {
 	return ""
 }
 
+func (x *MakeRequestRequest) GetDeliver() bool {
+	if x != nil {
+		return x.Deliver
+	}
+	return false
+}
+
 type MakeRequestResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1366,9 +1385,11 @@ func (x *MakeRequestResponse) GetRequest() *Request {
 }
 
 type GetRequestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Reference     string                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Owner     string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Reference string                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// How long to wait if it is not paid yet, up to 20.
+	WaitSeconds   int32 `protobuf:"varint,3,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1436,13 @@ func (x *GetRequestRequest) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *GetRequestRequest) GetWaitSeconds() int32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
 }
 
 type GetRequestResponse struct {
@@ -1723,7 +1751,7 @@ func (x *PayRequest) GetRequest() string {
 type PayResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
-	// The service has listed the host of the request's address for its receipt. Otherwise hand the receipt over yourself.
+	// The service delivers the receipt, to the payee's provider or to a host that it has listed. Otherwise hand the receipt over yourself.
 	Delivering    bool `protobuf:"varint,2,opt,name=delivering,proto3" json:"delivering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1925,7 +1953,9 @@ type PayListRequest struct {
 	KnownAs string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	// End an unfinished list. This call and all later ones begin no payment for it, and give already_exists if a line is unpaid.
 	// If you no longer have the payees, give none.
-	GiveUp        bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// The key of the last list whose outcome you know. A new list may repeat lines of that one and of those before it, and of no other.
+	After         string `protobuf:"bytes,9,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2044,13 @@ func (x *PayListRequest) GetGiveUp() bool {
 		return x.GiveUp
 	}
 	return false
+}
+
+func (x *PayListRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
 }
 
 type PayListResponse struct {
@@ -4621,6 +4658,637 @@ func (x *RecoverAuthorityResponse) GetIssuer() string {
 	return ""
 }
 
+// CallError is the error that one of many calls would have had alone.
+type CallError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in JSON over HTTP, such as "unavailable".
+	Code          string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string   `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Detail        *Failure `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallError) Reset() {
+	*x = CallError{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallError) ProtoMessage() {}
+
+func (x *CallError) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallError.ProtoReflect.Descriptor instead.
+func (*CallError) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *CallError) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *CallError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallError) GetDetail() *Failure {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+type PayManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*PayRequest          `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayManyRequest) Reset() {
+	*x = PayManyRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayManyRequest) ProtoMessage() {}
+
+func (x *PayManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayManyRequest.ProtoReflect.Descriptor instead.
+func (*PayManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *PayManyRequest) GetCalls() []*PayRequest {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type PayManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in order.
+	Answers       []*PayAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayManyResponse) Reset() {
+	*x = PayManyResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayManyResponse) ProtoMessage() {}
+
+func (x *PayManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayManyResponse.ProtoReflect.Descriptor instead.
+func (*PayManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *PayManyResponse) GetAnswers() []*PayAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// PayAnswer has a response or an error.
+type PayAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *PayResponse           `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *CallError             `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayAnswer) Reset() {
+	*x = PayAnswer{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayAnswer) ProtoMessage() {}
+
+func (x *PayAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayAnswer.ProtoReflect.Descriptor instead.
+func (*PayAnswer) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *PayAnswer) GetResponse() *PayResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *PayAnswer) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type ReceiveManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*ReceiveRequest      `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveManyRequest) Reset() {
+	*x = ReceiveManyRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveManyRequest) ProtoMessage() {}
+
+func (x *ReceiveManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveManyRequest.ProtoReflect.Descriptor instead.
+func (*ReceiveManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *ReceiveManyRequest) GetCalls() []*ReceiveRequest {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ReceiveManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in order.
+	Answers       []*ReceiveAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveManyResponse) Reset() {
+	*x = ReceiveManyResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveManyResponse) ProtoMessage() {}
+
+func (x *ReceiveManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveManyResponse.ProtoReflect.Descriptor instead.
+func (*ReceiveManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *ReceiveManyResponse) GetAnswers() []*ReceiveAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// ReceiveAnswer has a response or an error.
+type ReceiveAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *ReceiveResponse       `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *CallError             `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveAnswer) Reset() {
+	*x = ReceiveAnswer{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveAnswer) ProtoMessage() {}
+
+func (x *ReceiveAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveAnswer.ProtoReflect.Descriptor instead.
+func (*ReceiveAnswer) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *ReceiveAnswer) GetResponse() *ReceiveResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *ReceiveAnswer) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type ListDeliveriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those for one provider, or one URL.
+	Destination string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Empty at first, and then the last response's next.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeliveriesRequest) Reset() {
+	*x = ListDeliveriesRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeliveriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeliveriesRequest) ProtoMessage() {}
+
+func (x *ListDeliveriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeliveriesRequest.ProtoReflect.Descriptor instead.
+func (*ListDeliveriesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *ListDeliveriesRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ListDeliveriesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListDeliveriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// About 10,000 at most.
+	Deliveries []*Delivery `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// Empty if there are no more.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeliveriesResponse) Reset() {
+	*x = ListDeliveriesResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeliveriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeliveriesResponse) ProtoMessage() {}
+
+func (x *ListDeliveriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeliveriesResponse.ProtoReflect.Descriptor instead.
+func (*ListDeliveriesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *ListDeliveriesResponse) GetDeliveries() []*Delivery {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *ListDeliveriesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type Delivery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer.
+	Owner string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A provider's name, or a request's URL.
+	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Receipt     string `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount      uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The payee's address.
+	To string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// When the payment was made.
+	Saved         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *Delivery) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Delivery) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Delivery) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *Delivery) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Delivery) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Delivery) GetSaved() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+type DeliverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipts      []string               `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverRequest) Reset() {
+	*x = DeliverRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverRequest) ProtoMessage() {}
+
+func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
+func (*DeliverRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *DeliverRequest) GetReceipts() []string {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type DeliverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each receipt, whether its coin is kept, by this call or an earlier one. Hand the others in again later.
+	Taken         []bool `protobuf:"varint,1,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverResponse) Reset() {
+	*x = DeliverResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverResponse) ProtoMessage() {}
+
+func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
+func (*DeliverResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *DeliverResponse) GetTaken() []bool {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
 var File_kestrel_wallet_v1_wallet_proto protoreflect.FileDescriptor
 
 const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
@@ -4633,12 +5301,13 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\amissing\x18\x04 \x01(\x04R\amissing\x12\x14\n" +
 	"\x05coins\x18\x05 \x01(\x03R\x05coins\x12)\n" +
 	"\x10pending_payments\x18\x06 \x01(\x03R\x0fpendingPayments\x12\x14\n" +
-	"\x05stale\x18\a \x01(\tR\x05stale\"\x87\x01\n" +
+	"\x05stale\x18\a \x01(\tR\x05stale\"\xaa\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
 	"\abalance\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.BalanceR\abalance\x12\x1a\n" +
-	"\brepeated\x18\x04 \x01(\bR\brepeated\"\xd6\x01\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\x12!\n" +
+	"\ffull_address\x18\x05 \x01(\tR\vfullAddress\"\xd6\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
@@ -4714,19 +5383,21 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x11ListOwnersRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"F\n" +
 	"\x12ListOwnersResponse\x120\n" +
-	"\x06owners\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.OwnerR\x06owners\"\xb7\x01\n" +
+	"\x06owners\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.OwnerR\x06owners\"\xd1\x01\n" +
 	"\x12MakeRequestRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x124\n" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1f\n" +
 	"\vreceipt_url\x18\x05 \x01(\tR\n" +
-	"receiptUrl\"K\n" +
+	"receiptUrl\x12\x18\n" +
+	"\adeliver\x18\x06 \x01(\bR\adeliver\"K\n" +
 	"\x13MakeRequestResponse\x124\n" +
-	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"G\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"j\n" +
 	"\x11GetRequestRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\tR\treference\"J\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12!\n" +
+	"\fwait_seconds\x18\x03 \x01(\x05R\vwaitSeconds\"J\n" +
 	"\x12GetRequestResponse\x124\n" +
 	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"\xab\x01\n" +
 	"\x0eReceiveRequest\x12\x14\n" +
@@ -4766,7 +5437,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x84\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x9a\x02\n" +
 	"\x0ePayListRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
@@ -4775,7 +5446,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x19\n" +
 	"\bknown_as\x18\a \x01(\tR\aknownAs\x12\x17\n" +
-	"\agive_up\x18\b \x01(\bR\x06giveUp\"\x81\x01\n" +
+	"\agive_up\x18\b \x01(\bR\x06giveUp\x12\x14\n" +
+	"\x05after\x18\t \x01(\tR\x05after\"\x81\x01\n" +
 	"\x0fPayListResponse\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\x124\n" +
 	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"@\n" +
@@ -4946,7 +5618,44 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\"2\n" +
 	"\x18RecoverAuthorityResponse\x12\x16\n" +
-	"\x06issuer\x18\x01 \x01(\tR\x06issuer*\x81\x01\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\"m\n" +
+	"\tCallError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
+	"\x06detail\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.FailureR\x06detail\"E\n" +
+	"\x0ePayManyRequest\x123\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1d.kestrel.wallet.v1.PayRequestR\x05calls\"I\n" +
+	"\x0fPayManyResponse\x126\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1c.kestrel.wallet.v1.PayAnswerR\aanswers\"{\n" +
+	"\tPayAnswer\x12:\n" +
+	"\bresponse\x18\x01 \x01(\v2\x1e.kestrel.wallet.v1.PayResponseR\bresponse\x122\n" +
+	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"M\n" +
+	"\x12ReceiveManyRequest\x127\n" +
+	"\x05calls\x18\x01 \x03(\v2!.kestrel.wallet.v1.ReceiveRequestR\x05calls\"Q\n" +
+	"\x13ReceiveManyResponse\x12:\n" +
+	"\aanswers\x18\x01 \x03(\v2 .kestrel.wallet.v1.ReceiveAnswerR\aanswers\"\x83\x01\n" +
+	"\rReceiveAnswer\x12>\n" +
+	"\bresponse\x18\x01 \x01(\v2\".kestrel.wallet.v1.ReceiveResponseR\bresponse\x122\n" +
+	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"Q\n" +
+	"\x15ListDeliveriesRequest\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"i\n" +
+	"\x16ListDeliveriesResponse\x12;\n" +
+	"\n" +
+	"deliveries\x18\x01 \x03(\v2\x1b.kestrel.wallet.v1.DeliveryR\n" +
+	"deliveries\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xb6\x01\n" +
+	"\bDelivery\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\tR\areceipt\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x120\n" +
+	"\x05saved\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05saved\",\n" +
+	"\x0eDeliverRequest\x12\x1a\n" +
+	"\breceipts\x18\x01 \x03(\tR\breceipts\"'\n" +
+	"\x0fDeliverResponse\x12\x14\n" +
+	"\x05taken\x18\x01 \x03(\bR\x05taken*\x81\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_CONFIRMED\x10\x01\x12\x12\n" +
@@ -4958,7 +5667,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_MISMATCH\x10\x02\x12\x14\n" +
-	"\x10VERDICT_DOUBTFUL\x10\x032\xc2\x13\n" +
+	"\x10VERDICT_DOUBTFUL\x10\x032\xd9\x15\n" +
 	"\rWalletService\x12V\n" +
 	"\tAddOwners\x12#.kestrel.wallet.v1.AddOwnersRequest\x1a$.kestrel.wallet.v1.AddOwnersResponse\x12S\n" +
 	"\bGetOwner\x12\".kestrel.wallet.v1.GetOwnerRequest\x1a#.kestrel.wallet.v1.GetOwnerResponse\x12Y\n" +
@@ -4967,14 +5676,17 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\vMakeRequest\x12%.kestrel.wallet.v1.MakeRequestRequest\x1a&.kestrel.wallet.v1.MakeRequestResponse\x12Y\n" +
 	"\n" +
 	"GetRequest\x12$.kestrel.wallet.v1.GetRequestRequest\x1a%.kestrel.wallet.v1.GetRequestResponse\x12P\n" +
-	"\aReceive\x12!.kestrel.wallet.v1.ReceiveRequest\x1a\".kestrel.wallet.v1.ReceiveResponse\x12D\n" +
-	"\x03Pay\x12\x1d.kestrel.wallet.v1.PayRequest\x1a\x1e.kestrel.wallet.v1.PayResponse\x12M\n" +
+	"\aReceive\x12!.kestrel.wallet.v1.ReceiveRequest\x1a\".kestrel.wallet.v1.ReceiveResponse\x12\\\n" +
+	"\vReceiveMany\x12%.kestrel.wallet.v1.ReceiveManyRequest\x1a&.kestrel.wallet.v1.ReceiveManyResponse\x12D\n" +
+	"\x03Pay\x12\x1d.kestrel.wallet.v1.PayRequest\x1a\x1e.kestrel.wallet.v1.PayResponse\x12P\n" +
+	"\aPayMany\x12!.kestrel.wallet.v1.PayManyRequest\x1a\".kestrel.wallet.v1.PayManyResponse\x12M\n" +
 	"\x06Refund\x12 .kestrel.wallet.v1.RefundRequest\x1a!.kestrel.wallet.v1.RefundResponse\x12P\n" +
 	"\aPayList\x12!.kestrel.wallet.v1.PayListRequest\x1a\".kestrel.wallet.v1.PayListResponse\x12h\n" +
 	"\x0fGetListProgress\x12).kestrel.wallet.v1.GetListProgressRequest\x1a*.kestrel.wallet.v1.GetListProgressResponse\x12Y\n" +
 	"\n" +
 	"GetPayment\x12$.kestrel.wallet.v1.GetPaymentRequest\x1a%.kestrel.wallet.v1.GetPaymentResponse\x12M\n" +
-	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12G\n" +
+	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12e\n" +
+	"\x0eListDeliveries\x12(.kestrel.wallet.v1.ListDeliveriesRequest\x1a).kestrel.wallet.v1.ListDeliveriesResponse\x12G\n" +
 	"\x04Sign\x12\x1e.kestrel.wallet.v1.SignRequest\x1a\x1f.kestrel.wallet.v1.SignResponse\x12J\n" +
 	"\x05Prove\x12\x1f.kestrel.wallet.v1.ProveRequest\x1a .kestrel.wallet.v1.ProveResponse\x12P\n" +
 	"\aReserve\x12!.kestrel.wallet.v1.ReserveRequest\x1a\".kestrel.wallet.v1.ReserveResponse\x12V\n" +
@@ -4992,7 +5704,9 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x06Claims\x12 .kestrel.wallet.v1.ClaimsRequest\x1a!.kestrel.wallet.v1.ClaimsResponse\x12P\n" +
 	"\aRecheck\x12!.kestrel.wallet.v1.RecheckRequest\x1a\".kestrel.wallet.v1.RecheckResponse\x12S\n" +
 	"\bMaintain\x12\".kestrel.wallet.v1.MaintainRequest\x1a#.kestrel.wallet.v1.MaintainResponse\x12P\n" +
-	"\aCallers\x12!.kestrel.wallet.v1.CallersRequest\x1a\".kestrel.wallet.v1.CallersResponseB'Z%kestrel.example/kestrel/api/walletapib\x06proto3"
+	"\aCallers\x12!.kestrel.wallet.v1.CallersRequest\x1a\".kestrel.wallet.v1.CallersResponse2c\n" +
+	"\x0fDeliveryService\x12P\n" +
+	"\aDeliver\x12!.kestrel.wallet.v1.DeliverRequest\x1a\".kestrel.wallet.v1.DeliverResponseB'Z%kestrel.example/kestrel/api/walletapib\x06proto3"
 
 var (
 	file_kestrel_wallet_v1_wallet_proto_rawDescOnce sync.Once
@@ -5007,7 +5721,7 @@ func file_kestrel_wallet_v1_wallet_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_wallet_v1_wallet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(State)(0),                       // 0: kestrel.wallet.v1.State
 	(Verdict)(0),                     // 1: kestrel.wallet.v1.Verdict
@@ -5082,126 +5796,157 @@ var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(*ReclaimResponse)(nil),          // 70: kestrel.wallet.v1.ReclaimResponse
 	(*RecoverAuthorityRequest)(nil),  // 71: kestrel.wallet.v1.RecoverAuthorityRequest
 	(*RecoverAuthorityResponse)(nil), // 72: kestrel.wallet.v1.RecoverAuthorityResponse
-	(*timestamppb.Timestamp)(nil),    // 73: google.protobuf.Timestamp
+	(*CallError)(nil),                // 73: kestrel.wallet.v1.CallError
+	(*PayManyRequest)(nil),           // 74: kestrel.wallet.v1.PayManyRequest
+	(*PayManyResponse)(nil),          // 75: kestrel.wallet.v1.PayManyResponse
+	(*PayAnswer)(nil),                // 76: kestrel.wallet.v1.PayAnswer
+	(*ReceiveManyRequest)(nil),       // 77: kestrel.wallet.v1.ReceiveManyRequest
+	(*ReceiveManyResponse)(nil),      // 78: kestrel.wallet.v1.ReceiveManyResponse
+	(*ReceiveAnswer)(nil),            // 79: kestrel.wallet.v1.ReceiveAnswer
+	(*ListDeliveriesRequest)(nil),    // 80: kestrel.wallet.v1.ListDeliveriesRequest
+	(*ListDeliveriesResponse)(nil),   // 81: kestrel.wallet.v1.ListDeliveriesResponse
+	(*Delivery)(nil),                 // 82: kestrel.wallet.v1.Delivery
+	(*DeliverRequest)(nil),           // 83: kestrel.wallet.v1.DeliverRequest
+	(*DeliverResponse)(nil),          // 84: kestrel.wallet.v1.DeliverResponse
+	(*timestamppb.Timestamp)(nil),    // 85: google.protobuf.Timestamp
 }
 var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	2,  // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
-	73, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
+	85, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
 	0,  // 2: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
-	73, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
+	85, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
 	5,  // 4: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
 	8,  // 5: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
 	0,  // 6: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
-	73, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
-	73, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
+	85, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
+	85, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
 	5,  // 9: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
 	3,  // 10: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
 	3,  // 11: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
 	3,  // 12: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	73, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
+	85, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
 	4,  // 14: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	4,  // 15: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	1,  // 16: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
 	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
-	73, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
+	85, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
+	85, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 21: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	85, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
 	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
 	5,  // 25: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 26: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 27: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	73, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	85, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	85, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
 	9,  // 30: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
 	9,  // 31: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
 	5,  // 32: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
 	4,  // 33: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
 	10, // 34: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	73, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	85, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 36: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
 	5,  // 37: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	85, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
 	45, // 39: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	73, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	85, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
 	53, // 41: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	73, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	85, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
 	56, // 43: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
 	50, // 44: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
 	50, // 45: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
 	5,  // 46: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	73, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	85, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	85, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
 	5,  // 49: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	73, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	85, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	85, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
 	5,  // 52: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 53: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	11, // 54: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 55: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 56: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 57: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 58: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 59: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 60: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 61: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 62: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 63: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 64: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 65: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	59, // 66: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 67: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 68: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 69: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 70: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 71: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 72: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 73: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 74: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 75: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 76: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 77: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 78: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 79: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 80: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 81: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 82: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 83: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 84: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 85: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 86: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 87: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 88: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 89: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 90: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 91: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 92: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 93: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 94: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	60, // 95: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 96: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 97: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 98: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 99: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 100: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 101: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 102: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 103: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 104: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 105: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 106: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 107: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 108: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 109: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 110: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 111: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	83, // [83:112] is the sub-list for method output_type
-	54, // [54:83] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	6,  // 54: kestrel.wallet.v1.CallError.detail:type_name -> kestrel.wallet.v1.Failure
+	23, // 55: kestrel.wallet.v1.PayManyRequest.calls:type_name -> kestrel.wallet.v1.PayRequest
+	76, // 56: kestrel.wallet.v1.PayManyResponse.answers:type_name -> kestrel.wallet.v1.PayAnswer
+	24, // 57: kestrel.wallet.v1.PayAnswer.response:type_name -> kestrel.wallet.v1.PayResponse
+	73, // 58: kestrel.wallet.v1.PayAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	21, // 59: kestrel.wallet.v1.ReceiveManyRequest.calls:type_name -> kestrel.wallet.v1.ReceiveRequest
+	79, // 60: kestrel.wallet.v1.ReceiveManyResponse.answers:type_name -> kestrel.wallet.v1.ReceiveAnswer
+	22, // 61: kestrel.wallet.v1.ReceiveAnswer.response:type_name -> kestrel.wallet.v1.ReceiveResponse
+	73, // 62: kestrel.wallet.v1.ReceiveAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	82, // 63: kestrel.wallet.v1.ListDeliveriesResponse.deliveries:type_name -> kestrel.wallet.v1.Delivery
+	85, // 64: kestrel.wallet.v1.Delivery.saved:type_name -> google.protobuf.Timestamp
+	11, // 65: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 66: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 67: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 68: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 69: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 70: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	77, // 71: kestrel.wallet.v1.WalletService.ReceiveMany:input_type -> kestrel.wallet.v1.ReceiveManyRequest
+	23, // 72: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	74, // 73: kestrel.wallet.v1.WalletService.PayMany:input_type -> kestrel.wallet.v1.PayManyRequest
+	25, // 74: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 75: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 76: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 77: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 78: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	80, // 79: kestrel.wallet.v1.WalletService.ListDeliveries:input_type -> kestrel.wallet.v1.ListDeliveriesRequest
+	59, // 80: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61, // 81: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63, // 82: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65, // 83: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67, // 84: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69, // 85: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35, // 86: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 87: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 88: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 89: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 90: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 91: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71, // 92: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51, // 93: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 94: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 95: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 96: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	83, // 97: kestrel.wallet.v1.DeliveryService.Deliver:input_type -> kestrel.wallet.v1.DeliverRequest
+	12, // 98: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 99: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 100: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 101: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 102: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 103: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	78, // 104: kestrel.wallet.v1.WalletService.ReceiveMany:output_type -> kestrel.wallet.v1.ReceiveManyResponse
+	24, // 105: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	75, // 106: kestrel.wallet.v1.WalletService.PayMany:output_type -> kestrel.wallet.v1.PayManyResponse
+	26, // 107: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 108: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 109: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 110: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 111: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	81, // 112: kestrel.wallet.v1.WalletService.ListDeliveries:output_type -> kestrel.wallet.v1.ListDeliveriesResponse
+	60, // 113: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62, // 114: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64, // 115: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66, // 116: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68, // 117: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70, // 118: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36, // 119: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 120: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 121: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 122: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 123: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 124: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72, // 125: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52, // 126: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 127: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 128: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 129: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	84, // 130: kestrel.wallet.v1.DeliveryService.Deliver:output_type -> kestrel.wallet.v1.DeliverResponse
+	98, // [98:131] is the sub-list for method output_type
+	65, // [65:98] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -5222,9 +5967,9 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_wallet_v1_wallet_proto_rawDesc), len(file_kestrel_wallet_v1_wallet_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   83,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_kestrel_wallet_v1_wallet_proto_goTypes,
 		DependencyIndexes: file_kestrel_wallet_v1_wallet_proto_depIdxs,

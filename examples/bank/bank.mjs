@@ -25,7 +25,7 @@ const { owners } = await call("AddOwners", { names: ["ann", "bob", "shop"] });
 const address = Object.fromEntries(owners.map((owner) => [owner.name, owner.address]));
 
 const staff = ["ann", "bob"];
-const wages = await call("PayList", { owner: "default", key: `wages ${day}`, payees: staff.map((name) => ({ to: address[name], amount: 1000, reference: name })) });
+const wages = await call("PayList", { owner: "default", key: `wages ${day}`, payees: staff.map((name) => ({ to: address[name], amount: 1000, reference: `${name} ${day}` })) });
 await Promise.all(staff.map((owner, i) => call("Receive", { owner, key: `wages ${day}`, receipt: wages.results[i].receipt, reference: "wages" })));
 
 const order = `order ${day}`;

@@ -30,7 +30,7 @@ def receipt_of(reply):
 address = {owner["name"]: owner["address"] for owner in call("AddOwners", names=["ann", "bob", "shop"])["owners"]}
 
 staff = ["ann", "bob"]
-wages = call("PayList", owner="default", key=f"wages {DAY}", payees=[{"to": address[name], "amount": 1000, "reference": name} for name in staff])
+wages = call("PayList", owner="default", key=f"wages {DAY}", payees=[{"to": address[name], "amount": 1000, "reference": f"{name} {DAY}"} for name in staff])
 for name, line in zip(staff, wages["results"]):
     call("Receive", owner=name, key=f"wages {DAY}", receipt=line["receipt"], reference="wages")
 

@@ -79,13 +79,15 @@ func payListCommand() *cobra.Command {
 
 After any failure, run it again: it pays only the lines that are unpaid. Without a
 key, a list is known by its contents, and is refused if another has had its file's name
-or paid any of its lines. So give a key to pay the same lines again, such as next month.
+or paid any of its lines. To pay the same lines again, such as next month, give a new key,
+and the last one as --after.
 To give up a list whose file is lost, give --give-up and its key, and no FILE.`
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
 	// This ends a list whose rest has been paid otherwise. It is off because it leaves lines unpaid. See journal/bugs/819-unfinished-list-holds-up-others.md.
 	giveUp := cmd.Flags().Bool("give-up", false, "pay no more of an unfinished list, now or later, so that it holds up no other")
+	after := cmd.Flags().String("after", "", "the key of the last list whose outcome you know, if this one pays any of the same lines again")
 	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")
 	var list paylist.List
 	cmd.Args = func(_ *cobra.Command, args []string) error {
@@ -103,7 +105,7 @@ To give up a list whose file is lost, give --give-up and its key, and no FILE.`
 		return err
 	}
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
-		options, key := paying.begin(), *paying.key
+		options, key := append(paying.begin(), wallet.After(*after)), *paying.key
 		if len(args) == 0 {
 			if _, err := p.wallet.PayList(ctx, p.cluster, nil, append(options, wallet.GiveUp())...); err != nil {
 				return err
@@ -234,7 +236,7 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 		return out.print(summary, "%s %d are paid already. This was a dry run, and paid nothing.", text, paid)
 	}
 	if earlier == len(results) {
-		summary["repeated"], text = true, text+" This is a repeat, and nothing more was paid. To pay it again, give a new --"+keyFlag+"."
+		summary["repeated"], text = true, text+" This is a repeat, and nothing more was paid. To pay it again, give a new --"+keyFlag+", and this one as --after."
 	}
 	if _, err := os.Lstat(path); err == nil && mayHaveForgotten {
 		return out.print(summary, "%s\n%d are known to be paid. %s may show more, and is left as it was.", text, paid, path)

@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// WalletServiceName is the fully-qualified name of the WalletService service.
 	WalletServiceName = "kestrel.wallet.v1.WalletService"
+	// DeliveryServiceName is the fully-qualified name of the DeliveryService service.
+	DeliveryServiceName = "kestrel.wallet.v1.DeliveryService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -48,8 +50,13 @@ const (
 	WalletServiceGetRequestProcedure = "/kestrel.wallet.v1.WalletService/GetRequest"
 	// WalletServiceReceiveProcedure is the fully-qualified name of the WalletService's Receive RPC.
 	WalletServiceReceiveProcedure = "/kestrel.wallet.v1.WalletService/Receive"
+	// WalletServiceReceiveManyProcedure is the fully-qualified name of the WalletService's ReceiveMany
+	// RPC.
+	WalletServiceReceiveManyProcedure = "/kestrel.wallet.v1.WalletService/ReceiveMany"
 	// WalletServicePayProcedure is the fully-qualified name of the WalletService's Pay RPC.
 	WalletServicePayProcedure = "/kestrel.wallet.v1.WalletService/Pay"
+	// WalletServicePayManyProcedure is the fully-qualified name of the WalletService's PayMany RPC.
+	WalletServicePayManyProcedure = "/kestrel.wallet.v1.WalletService/PayMany"
 	// WalletServiceRefundProcedure is the fully-qualified name of the WalletService's Refund RPC.
 	WalletServiceRefundProcedure = "/kestrel.wallet.v1.WalletService/Refund"
 	// WalletServicePayListProcedure is the fully-qualified name of the WalletService's PayList RPC.
@@ -62,6 +69,9 @@ const (
 	WalletServiceGetPaymentProcedure = "/kestrel.wallet.v1.WalletService/GetPayment"
 	// WalletServiceCancelProcedure is the fully-qualified name of the WalletService's Cancel RPC.
 	WalletServiceCancelProcedure = "/kestrel.wallet.v1.WalletService/Cancel"
+	// WalletServiceListDeliveriesProcedure is the fully-qualified name of the WalletService's
+	// ListDeliveries RPC.
+	WalletServiceListDeliveriesProcedure = "/kestrel.wallet.v1.WalletService/ListDeliveries"
 	// WalletServiceSignProcedure is the fully-qualified name of the WalletService's Sign RPC.
 	WalletServiceSignProcedure = "/kestrel.wallet.v1.WalletService/Sign"
 	// WalletServiceProveProcedure is the fully-qualified name of the WalletService's Prove RPC.
@@ -100,6 +110,8 @@ const (
 	WalletServiceMaintainProcedure = "/kestrel.wallet.v1.WalletService/Maintain"
 	// WalletServiceCallersProcedure is the fully-qualified name of the WalletService's Callers RPC.
 	WalletServiceCallersProcedure = "/kestrel.wallet.v1.WalletService/Callers"
+	// DeliveryServiceDeliverProcedure is the fully-qualified name of the DeliveryService's Deliver RPC.
+	DeliveryServiceDeliverProcedure = "/kestrel.wallet.v1.DeliveryService/Deliver"
 )
 
 // WalletServiceClient is a client for the kestrel.wallet.v1.WalletService service.
@@ -112,11 +124,16 @@ type WalletServiceClient interface {
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
+	// GetRequest gives a request, and can wait for it to be paid.
 	GetRequest(context.Context, *connect.Request[walletapi.GetRequestRequest]) (*connect.Response[walletapi.GetRequestResponse], error)
 	// Receive checks a receipt with two sites, and keeps its coin.
 	Receive(context.Context, *connect.Request[walletapi.ReceiveRequest]) (*connect.Response[walletapi.ReceiveResponse], error)
+	// ReceiveMany makes up to 1,000 calls of Receive side by side. Each has its own answer.
+	ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error)
 	// Pay pays an address or a request. Look at the payment's state.
 	Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error)
+	// PayMany makes up to 1,000 calls of Pay side by side. Each has its own answer.
+	PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error)
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
@@ -126,6 +143,8 @@ type WalletServiceClient interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// ListDeliveries gives the receipts that payees' banks have yet to take.
+	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
 	// Sign gives a payment the signature of its owner's device, and settles it.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
@@ -208,10 +227,22 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("Receive")),
 			connect.WithClientOptions(opts...),
 		),
+		receiveMany: connect.NewClient[walletapi.ReceiveManyRequest, walletapi.ReceiveManyResponse](
+			httpClient,
+			baseURL+WalletServiceReceiveManyProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ReceiveMany")),
+			connect.WithClientOptions(opts...),
+		),
 		pay: connect.NewClient[walletapi.PayRequest, walletapi.PayResponse](
 			httpClient,
 			baseURL+WalletServicePayProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("Pay")),
+			connect.WithClientOptions(opts...),
+		),
+		payMany: connect.NewClient[walletapi.PayManyRequest, walletapi.PayManyResponse](
+			httpClient,
+			baseURL+WalletServicePayManyProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("PayMany")),
 			connect.WithClientOptions(opts...),
 		),
 		refund: connect.NewClient[walletapi.RefundRequest, walletapi.RefundResponse](
@@ -242,6 +273,12 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WalletServiceCancelProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		listDeliveries: connect.NewClient[walletapi.ListDeliveriesRequest, walletapi.ListDeliveriesResponse](
+			httpClient,
+			baseURL+WalletServiceListDeliveriesProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ListDeliveries")),
 			connect.WithClientOptions(opts...),
 		),
 		sign: connect.NewClient[walletapi.SignRequest, walletapi.SignResponse](
@@ -357,12 +394,15 @@ type walletServiceClient struct {
 	makeRequest      *connect.Client[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse]
 	getRequest       *connect.Client[walletapi.GetRequestRequest, walletapi.GetRequestResponse]
 	receive          *connect.Client[walletapi.ReceiveRequest, walletapi.ReceiveResponse]
+	receiveMany      *connect.Client[walletapi.ReceiveManyRequest, walletapi.ReceiveManyResponse]
 	pay              *connect.Client[walletapi.PayRequest, walletapi.PayResponse]
+	payMany          *connect.Client[walletapi.PayManyRequest, walletapi.PayManyResponse]
 	refund           *connect.Client[walletapi.RefundRequest, walletapi.RefundResponse]
 	payList          *connect.Client[walletapi.PayListRequest, walletapi.PayListResponse]
 	getListProgress  *connect.Client[walletapi.GetListProgressRequest, walletapi.GetListProgressResponse]
 	getPayment       *connect.Client[walletapi.GetPaymentRequest, walletapi.GetPaymentResponse]
 	cancel           *connect.Client[walletapi.CancelRequest, walletapi.CancelResponse]
+	listDeliveries   *connect.Client[walletapi.ListDeliveriesRequest, walletapi.ListDeliveriesResponse]
 	sign             *connect.Client[walletapi.SignRequest, walletapi.SignResponse]
 	prove            *connect.Client[walletapi.ProveRequest, walletapi.ProveResponse]
 	reserve          *connect.Client[walletapi.ReserveRequest, walletapi.ReserveResponse]
@@ -412,9 +452,19 @@ func (c *walletServiceClient) Receive(ctx context.Context, req *connect.Request[
 	return c.receive.CallUnary(ctx, req)
 }
 
+// ReceiveMany calls kestrel.wallet.v1.WalletService.ReceiveMany.
+func (c *walletServiceClient) ReceiveMany(ctx context.Context, req *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error) {
+	return c.receiveMany.CallUnary(ctx, req)
+}
+
 // Pay calls kestrel.wallet.v1.WalletService.Pay.
 func (c *walletServiceClient) Pay(ctx context.Context, req *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error) {
 	return c.pay.CallUnary(ctx, req)
+}
+
+// PayMany calls kestrel.wallet.v1.WalletService.PayMany.
+func (c *walletServiceClient) PayMany(ctx context.Context, req *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error) {
+	return c.payMany.CallUnary(ctx, req)
 }
 
 // Refund calls kestrel.wallet.v1.WalletService.Refund.
@@ -440,6 +490,11 @@ func (c *walletServiceClient) GetPayment(ctx context.Context, req *connect.Reque
 // Cancel calls kestrel.wallet.v1.WalletService.Cancel.
 func (c *walletServiceClient) Cancel(ctx context.Context, req *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error) {
 	return c.cancel.CallUnary(ctx, req)
+}
+
+// ListDeliveries calls kestrel.wallet.v1.WalletService.ListDeliveries.
+func (c *walletServiceClient) ListDeliveries(ctx context.Context, req *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error) {
+	return c.listDeliveries.CallUnary(ctx, req)
 }
 
 // Sign calls kestrel.wallet.v1.WalletService.Sign.
@@ -537,11 +592,16 @@ type WalletServiceHandler interface {
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
+	// GetRequest gives a request, and can wait for it to be paid.
 	GetRequest(context.Context, *connect.Request[walletapi.GetRequestRequest]) (*connect.Response[walletapi.GetRequestResponse], error)
 	// Receive checks a receipt with two sites, and keeps its coin.
 	Receive(context.Context, *connect.Request[walletapi.ReceiveRequest]) (*connect.Response[walletapi.ReceiveResponse], error)
+	// ReceiveMany makes up to 1,000 calls of Receive side by side. Each has its own answer.
+	ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error)
 	// Pay pays an address or a request. Look at the payment's state.
 	Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error)
+	// PayMany makes up to 1,000 calls of Pay side by side. Each has its own answer.
+	PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error)
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
@@ -551,6 +611,8 @@ type WalletServiceHandler interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// ListDeliveries gives the receipts that payees' banks have yet to take.
+	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
 	// Sign gives a payment the signature of its owner's device, and settles it.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
@@ -629,10 +691,22 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("Receive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceReceiveManyHandler := connect.NewUnaryHandler(
+		WalletServiceReceiveManyProcedure,
+		svc.ReceiveMany,
+		connect.WithSchema(walletServiceMethods.ByName("ReceiveMany")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServicePayHandler := connect.NewUnaryHandler(
 		WalletServicePayProcedure,
 		svc.Pay,
 		connect.WithSchema(walletServiceMethods.ByName("Pay")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServicePayManyHandler := connect.NewUnaryHandler(
+		WalletServicePayManyProcedure,
+		svc.PayMany,
+		connect.WithSchema(walletServiceMethods.ByName("PayMany")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceRefundHandler := connect.NewUnaryHandler(
@@ -663,6 +737,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		WalletServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(walletServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceListDeliveriesHandler := connect.NewUnaryHandler(
+		WalletServiceListDeliveriesProcedure,
+		svc.ListDeliveries,
+		connect.WithSchema(walletServiceMethods.ByName("ListDeliveries")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceSignHandler := connect.NewUnaryHandler(
@@ -781,8 +861,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetRequestHandler.ServeHTTP(w, r)
 		case WalletServiceReceiveProcedure:
 			walletServiceReceiveHandler.ServeHTTP(w, r)
+		case WalletServiceReceiveManyProcedure:
+			walletServiceReceiveManyHandler.ServeHTTP(w, r)
 		case WalletServicePayProcedure:
 			walletServicePayHandler.ServeHTTP(w, r)
+		case WalletServicePayManyProcedure:
+			walletServicePayManyHandler.ServeHTTP(w, r)
 		case WalletServiceRefundProcedure:
 			walletServiceRefundHandler.ServeHTTP(w, r)
 		case WalletServicePayListProcedure:
@@ -793,6 +877,8 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetPaymentHandler.ServeHTTP(w, r)
 		case WalletServiceCancelProcedure:
 			walletServiceCancelHandler.ServeHTTP(w, r)
+		case WalletServiceListDeliveriesProcedure:
+			walletServiceListDeliveriesHandler.ServeHTTP(w, r)
 		case WalletServiceSignProcedure:
 			walletServiceSignHandler.ServeHTTP(w, r)
 		case WalletServiceProveProcedure:
@@ -860,8 +946,16 @@ func (UnimplementedWalletServiceHandler) Receive(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Receive is not implemented"))
 }
 
+func (UnimplementedWalletServiceHandler) ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ReceiveMany is not implemented"))
+}
+
 func (UnimplementedWalletServiceHandler) Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Pay is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.PayMany is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error) {
@@ -882,6 +976,10 @@ func (UnimplementedWalletServiceHandler) GetPayment(context.Context, *connect.Re
 
 func (UnimplementedWalletServiceHandler) Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Cancel is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListDeliveries is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error) {
@@ -950,4 +1048,76 @@ func (UnimplementedWalletServiceHandler) Maintain(context.Context, *connect.Requ
 
 func (UnimplementedWalletServiceHandler) Callers(context.Context, *connect.Request[walletapi.CallersRequest]) (*connect.Response[walletapi.CallersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Callers is not implemented"))
+}
+
+// DeliveryServiceClient is a client for the kestrel.wallet.v1.DeliveryService service.
+type DeliveryServiceClient interface {
+	// Deliver hands in up to 2,000 receipts. It is safe to repeat.
+	Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error)
+}
+
+// NewDeliveryServiceClient constructs a client for the kestrel.wallet.v1.DeliveryService service.
+// By default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped
+// responses, and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewDeliveryServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) DeliveryServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	deliveryServiceMethods := walletapi.File_kestrel_wallet_v1_wallet_proto.Services().ByName("DeliveryService").Methods()
+	return &deliveryServiceClient{
+		deliver: connect.NewClient[walletapi.DeliverRequest, walletapi.DeliverResponse](
+			httpClient,
+			baseURL+DeliveryServiceDeliverProcedure,
+			connect.WithSchema(deliveryServiceMethods.ByName("Deliver")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// deliveryServiceClient implements DeliveryServiceClient.
+type deliveryServiceClient struct {
+	deliver *connect.Client[walletapi.DeliverRequest, walletapi.DeliverResponse]
+}
+
+// Deliver calls kestrel.wallet.v1.DeliveryService.Deliver.
+func (c *deliveryServiceClient) Deliver(ctx context.Context, req *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error) {
+	return c.deliver.CallUnary(ctx, req)
+}
+
+// DeliveryServiceHandler is an implementation of the kestrel.wallet.v1.DeliveryService service.
+type DeliveryServiceHandler interface {
+	// Deliver hands in up to 2,000 receipts. It is safe to repeat.
+	Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error)
+}
+
+// NewDeliveryServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewDeliveryServiceHandler(svc DeliveryServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	deliveryServiceMethods := walletapi.File_kestrel_wallet_v1_wallet_proto.Services().ByName("DeliveryService").Methods()
+	deliveryServiceDeliverHandler := connect.NewUnaryHandler(
+		DeliveryServiceDeliverProcedure,
+		svc.Deliver,
+		connect.WithSchema(deliveryServiceMethods.ByName("Deliver")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/kestrel.wallet.v1.DeliveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case DeliveryServiceDeliverProcedure:
+			deliveryServiceDeliverHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedDeliveryServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedDeliveryServiceHandler struct{}
+
+func (UnimplementedDeliveryServiceHandler) Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.DeliveryService.Deliver is not implemented"))
 }

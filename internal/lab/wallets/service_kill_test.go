@@ -59,7 +59,7 @@ func TestKilledServiceEndsWithExactBooks(t *testing.T) {
 			refund := &walletapi.RefundRequest{Owner: payee, Key: key, Sale: key, Amount: new(amount / 2), To: b.addresses[from].String()}
 			take(payee, from, key, confirmed(must(call[walletapi.RefundResponse](ctx, b, "Refund", refund)).Payment))
 		case 1:
-			list := &walletapi.PayListRequest{Owner: wallet.DefaultOwner, Key: key, Payees: []*walletapi.Payee{{To: b.addresses[from].String(), Amount: amount}, {To: b.addresses[to].String(), Amount: 7}}}
+			list := &walletapi.PayListRequest{Owner: wallet.DefaultOwner, Key: key, Payees: []*walletapi.Payee{{To: b.addresses[from].String(), Amount: amount, Reference: key}, {To: b.addresses[to].String(), Amount: 7, Reference: key}}}
 			results := must(call[walletapi.PayListResponse](ctx, b, "PayList", list)).Results
 			take(wallet.DefaultOwner, from, key, results[0].Receipt)
 			take(wallet.DefaultOwner, to, key, results[1].Receipt)

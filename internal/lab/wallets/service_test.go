@@ -266,7 +266,7 @@ func BenchmarkService(t *testing.B) {
 		in, lines := &walletapi.PayListRequest{Owner: wallet.DefaultOwner, Key: text}, 0
 		must(fmt.Sscan(text, &lines))
 		for i := range lines {
-			in.Payees = append(in.Payees, &walletapi.Payee{To: b.addresses[i%len(b.addresses)].String(), Amount: 1 + rand.N[uint64](500_000), Reference: fmt.Sprint("wages ", i)})
+			in.Payees = append(in.Payees, &walletapi.Payee{To: b.addresses[i%len(b.addresses)].String(), Amount: 1 + rand.N[uint64](500_000), Reference: fmt.Sprint("wages ", text, " ", i)})
 		}
 		began := time.Now()
 		results := must(call[walletapi.PayListResponse](ctx, b, "PayList", in)).Results
