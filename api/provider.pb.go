@@ -1650,6 +1650,106 @@ func (x *Attestation) GetSignature() []byte {
 	return nil
 }
 
+type DirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in its credentials.
+	Provider      string `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryRequest) Reset() {
+	*x = DirectoryRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryRequest) ProtoMessage() {}
+
+func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
+func (*DirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DirectoryRequest) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+// DirectoryResponse is empty for a name that no provider has.
+type DirectoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where it serves kestrel.wallet.v1.DeliveryService, as host:port. Try each in turn.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The serials of its certificates that are accepted, in lower-case hexadecimal.
+	Serials       []string `protobuf:"bytes,2,rep,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryResponse) Reset() {
+	*x = DirectoryResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryResponse) ProtoMessage() {}
+
+func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
+func (*DirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DirectoryResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *DirectoryResponse) GetSerials() []string {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 type LineageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many successions the caller knows of.
@@ -1660,7 +1760,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1772,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1785,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -1705,7 +1805,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1817,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1830,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -1849,7 +1949,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"=\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\".\n" +
+	"\x10DirectoryRequest\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\"K\n" +
+	"\x11DirectoryResponse\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\tR\aserials\"=\n" +
 	"\x0eLineageRequest\x12+\n" +
 	"\x11known_successions\x18\x01 \x01(\rR\x10knownSuccessions\"+\n" +
 	"\x0fLineageResponse\x12\x18\n" +
@@ -1894,14 +1999,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +
 	"\x11COIN_STATE_ABSENT\x10\x02\x12\x18\n" +
-	"\x14COIN_STATE_TRY_AGAIN\x10\x032\x8c\x04\n" +
+	"\x14COIN_STATE_TRY_AGAIN\x10\x032\xdb\x04\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\tDirectory\x12\x1c.kestrel.v1.DirectoryRequest\x1a\x1d.kestrel.v1.DirectoryResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
 var (
@@ -1917,7 +2023,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -1943,8 +2049,10 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*ProofsResponse)(nil),       // 21: kestrel.v1.ProofsResponse
 	(*Proof)(nil),                // 22: kestrel.v1.Proof
 	(*Attestation)(nil),          // 23: kestrel.v1.Attestation
-	(*LineageRequest)(nil),       // 24: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 25: kestrel.v1.LineageResponse
+	(*DirectoryRequest)(nil),     // 24: kestrel.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),    // 25: kestrel.v1.DirectoryResponse
+	(*LineageRequest)(nil),       // 26: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 27: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	8,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -1969,16 +2077,18 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	14, // 19: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
 	18, // 20: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
 	20, // 21: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	24, // 22: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	4,  // 23: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	10, // 24: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	12, // 25: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	15, // 26: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	19, // 27: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	21, // 28: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	25, // 29: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
+	24, // 22: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
+	26, // 23: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	4,  // 24: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	10, // 25: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	12, // 26: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	15, // 27: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	19, // 28: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	21, // 29: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	25, // 30: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
+	27, // 31: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1996,7 +2106,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	deviceTable   = 'x' // a device's address, as text → deviceRow
 	fenceTable    = 'f' // → fenceRow
 	heardTable    = 'H' // → heard
+	addressTable  = 'A' // an address, as text → the name of its owner, if receipts may be delivered for it
 
 	unmarkedTable   = 'U' // → true, from a sale until the store saves the number of its next mark
 	openSaleTable   = 'W' // payment id, index → its receipt, from a sale's commit until a call is about to report it
@@ -57,6 +58,7 @@ const (
 	spentTokenTable = 'v' // payment id, index, clause → the ref of the latest payment that spends a reservation
 
 	deliveryTable = 'd' // digest → delivery, until the payee has taken the receipt
+	parcelTable   = 'D' // digest, a provider's name → parcelRow, until that has taken its receipts
 	orderTable    = 'i' // digest → bookedOrder
 )
 
@@ -99,6 +101,8 @@ type owner struct {
 	Undated bool `json:"undated,omitempty"`
 	// KeysOnly is set for the default owner of a store that [RestoreKeys] made. Any owner that is added may have a past.
 	KeysOnly bool `json:"keys_only,omitempty"`
+	// Indexed says that addressTable has the owner's address.
+	Indexed bool `json:"indexed,omitempty"`
 }
 
 func (a account) key(table byte, rest ...[]byte) []byte {
@@ -358,6 +362,9 @@ func (a account) setPayment(s saved) {
 	a.tx.Set(a.paymentKey(s.Ref), a.encodePayment(s))
 	if s.For != nil && s.For[0] == paidTable && !s.mayHavePaid() {
 		a.tx.Set(a.deliveryKey(s.Ref), nil)
+	}
+	if s.Delivers && !s.mayHavePaid() {
+		a.dropParcels(s.Ref)
 	}
 	pendingKey := a.key(pendingTable, s.Ref.Digest[:], bigEndian(uint64(s.Ref.Expiry)))
 	switch wasPending := a.tx.Get(pendingKey) != nil; {

@@ -67,8 +67,7 @@ func (s *Store) Deliveries(wanted func(address string, ref money.Ref) bool, most
 			if decodeRow(row, &d); !wanted(d.URL, d.Ref) || len(all) == most {
 				continue
 			}
-			name, _, _ := strings.Cut(string(key[1:]), "\x00")
-			if due, isDue := s.account(tx, name).due(d); isDue {
+			if due, isDue := s.account(tx, ownerInKey(key)).due(d); isDue {
 				all = append(all, due)
 			}
 		}
@@ -81,8 +80,8 @@ func (s *Store) Deliveries(wanted func(address string, ref money.Ref) bool, most
 }
 
 func (a account) due(d delivery) (_ Delivery, isDue bool) {
-	p, found := a.payment(d.Ref)
-	if !found || p.pending() || !p.mayHavePaid() {
+	p, isSettled := a.settled(d.Ref)
+	if !isSettled {
 		return Delivery{}, false
 	}
 	receipt, _ := p.decode().Receipt()
@@ -105,12 +104,18 @@ func (s *Store) DeliveryOf(owner string, ref money.Ref) (due Delivery, isDue boo
 // That only saves time: some are told twice, and some are found only by [Store.Deliveries], as after a crash.
 func (s *Store) OnDelivery(due func(Delivery)) { s.onDelivery.Store(&due) }
 
+// announceDelivery is for a payment that has its outcome.
 func (s *Store) announceDelivery(owner string, ref money.Ref) {
-	if tell := s.onDelivery.Load(); tell != nil {
-		if d, isDue, _ := s.DeliveryOf(owner, ref); isDue {
-			(*tell)(d)
+	s.db.ViewPart(owner, func(tx *kv.Tx) error { // after a failure, the next search finds them
+		a, d := s.account(tx, owner), new(delivery)
+		s.announceParcels(a, ref)
+		if tell := s.onDelivery.Load(); tell != nil && load(tx, a.deliveryKey(ref), d) {
+			if due, isDue := a.due(*d); isDue {
+				(*tell)(due)
+			}
 		}
-	}
+		return nil
+	})
 }
 
 // Delivered records that a receipt has been taken.

@@ -20,13 +20,17 @@ import (
 const (
 	// DefaultRequestLife is how long a payer has, unless the merchant says.
 	DefaultRequestLife = 15 * time.Minute
-	maxFeedWait        = 20 * time.Second
+	maxWait            = 20 * time.Second
 )
 
 // ServiceOptions say how a store is served.
 type ServiceOptions struct {
 	// Delivers, if set, says whether the receipts for an address will be posted: see [Store.Deliveries].
 	Delivers func(address string) bool
+	// FindsProvider, if set, says whether a provider's receipts can be delivered: see [Store.Parcels]. No new payment goes to one whose cannot.
+	FindsProvider func(ctx context.Context, name string) (bool, error)
+	// Provider is the name under which the service takes other providers' receipts, or "" if it takes none: see [Store.TakeDelivered].
+	Provider string
 	// CheckCaller, if set, is asked before a call that has waited returns what it has read. Its error is the answer instead.
 	CheckCaller func(context.Context) error
 }
@@ -50,28 +54,45 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 	path := "/" + walletapiconnect.WalletServiceName + "/" + name
 	mux.Handle(path, connect.NewUnaryHandlerSimple(path, func(ctx context.Context, in *In) (*Out, error) {
 		out, err := run(ctx, in)
-		if err == nil {
-			return out, nil
-		} else if refused, ok := err.(refusal); ok {
+		if refused, ok := err.(refusal); ok {
 			return nil, refused.error
+		} else if detail, failed := failureOf(ctx, out, err); failed {
+			return nil, wireError(err, detail)
 		}
-		detail := new(walletapi.Failure)
-		if out, pays := any(out).(interface{ GetPayment() *walletapi.Payment }); pays {
-			detail.Payment = out.GetPayment()
-		}
-		if out, lists := any(out).(*walletapi.PayListResponse); lists && ctx.Value(commandsKey{}) != nil { // too long for gRPC's trailers
-			detail.Results = out.GetResults()
-		}
-		if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
-			detail.Payment.State = walletapi.State_STATE_UNSIGNED
-			return out, nil
-		}
-		return nil, wireError(err, detail)
+		return out, nil
 	}, connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")), connect.WithCompression("gzip", nil, nil)))
+}
+
+// failureOf returns the detail of a call's error, unless its caller is to have the response.
+func failureOf(ctx context.Context, out any, err error) (_ *walletapi.Failure, failed bool) {
+	if err == nil {
+		return nil, false
+	}
+	detail := new(walletapi.Failure)
+	if out, pays := out.(interface{ GetPayment() *walletapi.Payment }); pays {
+		detail.Payment = out.GetPayment()
+	}
+	if out, lists := out.(*walletapi.PayListResponse); lists && ctx.Value(commandsKey{}) != nil { // too long for gRPC's trailers
+		detail.Results = out.GetResults()
+	}
+	if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
+		detail.Payment.State = walletapi.State_STATE_UNSIGNED
+		return nil, false
+	}
+	return detail, true
 }
 
 // A refusal is the error of [ServiceOptions.CheckCaller].
 type refusal struct{ error }
+
+func (h handler) checkCaller(ctx context.Context) error {
+	if h.CheckCaller != nil {
+		if err := h.CheckCaller(ctx); err != nil {
+			return refusal{err}
+		}
+	}
+	return nil
+}
 
 type commandsKey struct{}
 
@@ -117,6 +138,9 @@ func (h handler) routes() http.Handler {
 	serves(mux, "GetRequest", ofOwner(h, h.getRequest))
 	serves(mux, "Receive", ofOwner(h, h.receive))
 	serves(mux, "Pay", ofOwner(h, h.pay))
+	serves(mux, "PayMany", h.payMany)
+	serves(mux, "ReceiveMany", h.receiveMany)
+	serves(mux, "ListDeliveries", h.listDeliveries)
 	serves(mux, "Refund", ofOwner(h, h.refund))
 	serves(mux, "PayList", ofOwner(h, h.payList))
 	serves(mux, "GetListProgress", ofOwner(h, h.getListProgress))
@@ -165,14 +189,22 @@ func (h handler) addOwners(_ context.Context, in *walletapi.AddOwnersRequest) (*
 		return nil, cmp.Or(err, invalid(errors.New("a device's key is for one owner: give one name")))
 	}
 	owners, err := h.store.addAll(names, find, device)
-	return &walletapi.AddOwnersResponse{Owners: mapAll(owners, func(o added) *walletapi.Owner {
-		return &walletapi.Owner{Name: o.name, Address: h.store.wallet(o.name, o.device).Address().String(), Repeated: o.existed}
-	})}, err
+	out, wallets := new(walletapi.AddOwnersResponse), h.store.walletsOf(owners)
+	if err == nil && h.Provider != "" {
+		err = h.store.indexOwners(wallets)
+	}
+	for i, w := range wallets {
+		out.Owners = append(out.Owners, h.ownerMessage(w))
+		out.Owners[i].Repeated = owners[i].existed
+	}
+	return out, err
 }
 
-func (handler) getOwner(_ context.Context, w *Wallet, _ *walletapi.GetOwnerRequest) (*walletapi.GetOwnerResponse, error) {
+func (h handler) getOwner(_ context.Context, w *Wallet, _ *walletapi.GetOwnerRequest) (*walletapi.GetOwnerResponse, error) {
 	b, err := w.Balance()
-	return &walletapi.GetOwnerResponse{Owner: &walletapi.Owner{Name: w.name, Address: w.Address().String(), Balance: balanceMessage(b)}}, err
+	owner := h.ownerMessage(w)
+	owner.Balance = balanceMessage(b)
+	return &walletapi.GetOwnerResponse{Owner: owner}, err
 }
 
 func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) (*walletapi.ListOwnersResponse, error) {
@@ -188,12 +220,26 @@ func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeReq
 	if in.Expires != nil {
 		expires = in.Expires.AsTime()
 	}
-	r, err := w.newRequest(in.Reference, in.Amount, now, expires, WithReceiptURL(in.ReceiptUrl))
+	options := []RequestOption{WithReceiptURL(in.ReceiptUrl)}
+	if in.Deliver && h.Provider == "" {
+		return nil, errTakesNoDeliveries
+	} else if in.Deliver {
+		options = append(options, WithProvider(h.Provider))
+	}
+	r, err := w.newRequest(in.Reference, in.Amount, now, expires, options...)
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
 func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
 	r, err := w.Request(in.Reference)
+	if err == nil && !r.Paid() && in.WaitSeconds > 0 {
+		waiting, cancel := context.WithTimeout(ctx, min(time.Duration(in.WaitSeconds)*time.Second, maxWait))
+		defer cancel()
+		r, err = w.awaitPaid(waiting, r)
+		if err := h.checkCaller(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.Paid() && !r.Doubtful && !h.forCommands { // which is how a posted receipt's sale is reported
 		r, err = w.closeRequest(ctx, h.cluster, r)
 	}
@@ -218,12 +264,13 @@ func (h handler) receive(ctx context.Context, w *Wallet, in *walletapi.ReceiveRe
 func (h handler) pay(ctx context.Context, w *Wallet, in *walletapi.PayRequest) (*walletapi.PayResponse, error) {
 	options := h.keyed(in.Key, in.KeyMade)
 	if in.Request == "" {
-		to, err := ParseAddress(in.To)
+		to, provider, err := ParseFullAddress(in.To)
 		if err != nil {
 			return nil, invalid(err)
 		}
-		p, err := w.Pay(ctx, h.cluster, to, in.Amount, append(options, WithReference(in.Reference))...)
-		return &walletapi.PayResponse{Payment: paymentMessage(p)}, err
+		options = append(options, WithReference(in.Reference), ToProvider(provider), h.routable(ctx, Payee{Provider: provider}))
+		p, err := w.Pay(ctx, h.cluster, to, in.Amount, options...)
+		return payResponse(p, provider != "", options), err
 	}
 	r, err := ParseRequest(in.Request)
 	if err == nil && (in.To != "" || in.Reference != "" || in.Amount != 0 && in.Amount != r.Amount) {
@@ -236,21 +283,23 @@ func (h handler) pay(ctx context.Context, w *Wallet, in *walletapi.PayRequest) (
 	if delivers {
 		options = append(options, delivering(r.ReceiptURL))
 	}
+	options = append(options, h.routable(ctx, Payee{Provider: r.Provider}))
 	p, err := w.PayRequest(ctx, h.cluster, r, options...)
-	return &walletapi.PayResponse{Payment: paymentMessage(p), Delivering: delivers && stateOf(p.Result.Reason) != walletapi.State_STATE_REJECTED}, err
+	return payResponse(p, delivers || r.Provider != "", options), err
 }
 
 func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequest) (*walletapi.RefundResponse, error) {
-	to, err := ParseAddress(in.To)
+	to, provider, err := ParseFullAddress(in.To)
+	options := h.keyed(in.Key, in.KeyMade, ToProvider(provider), h.routable(ctx, Payee{Provider: provider}))
 	coin, notCoin := money.DecodeCoin(in.Coin)
 	var p Payment
 	switch {
 	case err != nil:
 		return nil, invalid(err)
 	case in.Sale != "" && len(in.Coin) == 0 && (in.Amount == nil || *in.Amount > 0):
-		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, in.KeyMade)...)
+		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, options...)
 	case in.Sale == "" && notCoin == nil && in.Amount == nil:
-		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, in.KeyMade)...)
+		p, err = w.PayRefund(ctx, h.cluster, coin, to, options...)
 	default:
 		return nil, invalid(errors.New("give a sale and perhaps an amount above 0, or else the body of a coin"))
 	}
@@ -262,7 +311,7 @@ func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRe
 	if err != nil {
 		return nil, err
 	}
-	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs), After(in.After))
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias), AlsoKnownAs(in.KnownAs), After(in.After), h.routable(ctx, payees...))
 	if in.GiveUp {
 		options = append(options, GiveUp())
 	}
@@ -312,14 +361,12 @@ func (handler) statement(_ context.Context, w *Wallet, in *walletapi.StatementRe
 }
 
 func (h handler) feed(ctx context.Context, in *walletapi.FeedRequest) (*walletapi.FeedResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(in.WaitSeconds)*time.Second, maxFeedWait))
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(in.WaitSeconds)*time.Second, maxWait))
 	defer cancel()
 	for {
 		lines, err := h.store.Feed(in.Cursor, int(in.Limit))
-		if h.CheckCaller != nil {
-			if err := h.CheckCaller(ctx); err != nil {
-				return nil, refusal{err}
-			}
+		if err := h.checkCaller(ctx); err != nil {
+			return nil, err
 		}
 		if len(lines) > 0 {
 			return &walletapi.FeedResponse{Lines: mapAll(lines, lineMessage), Cursor: lines[len(lines)-1].Cursor}, nil

@@ -127,7 +127,7 @@ func (a account) paymentsOfList(key string) (payments []saved) {
 
 func payeesOf(s saved) (payees []Payee) {
 	for i, output := range s.decode().Outputs[:max(len(s.References), 1)] {
-		payees = append(payees, Payee{output.Owner, output.Value, s.reference(i)})
+		payees = append(payees, Payee{To: output.Owner, Amount: output.Value, Reference: s.reference(i)})
 	}
 	return payees
 }
@@ -140,7 +140,7 @@ func (a account) firstToShare(keys []string, batches []*batch) (key string, shar
 	lines := map[Payee]bool{}
 	for _, b := range batches {
 		for _, payee := range b.payees {
-			lines[payee] = true
+			lines[payee.Line()] = true
 		}
 	}
 	for _, key := range keys {
@@ -291,7 +291,7 @@ func (r *listRun) recordOthers(a account, keys []string, unpaid []*batch) {
 	left := map[Payee][]int{}
 	for _, b := range unpaid {
 		for i, payee := range b.payees {
-			left[payee] = append(left[payee], b.places[i])
+			left[payee.Line()] = append(left[payee.Line()], b.places[i])
 		}
 	}
 	for _, key := range keys {

@@ -123,16 +123,16 @@ func paymentFrom(m *walletapi.Payment) (p Payment) {
 }
 
 func payeeMessage(p Payee) *walletapi.Payee {
-	return &walletapi.Payee{To: p.To.String(), Amount: p.Amount, Reference: p.Reference}
+	return &walletapi.Payee{To: FullAddress(p.To, p.Provider), Amount: p.Amount, Reference: p.Reference}
 }
 
 func payeesFrom(messages []*walletapi.Payee) (payees []Payee, _ error) {
 	for i, m := range messages {
-		to, err := ParseAddress(m.To)
+		to, provider, err := ParseFullAddress(m.To)
 		if err != nil {
 			return nil, invalid(fmt.Errorf("payee %d: %w", i+1, err))
 		}
-		payees = append(payees, Payee{to, m.Amount, m.Reference})
+		payees = append(payees, Payee{to, m.Amount, m.Reference, provider})
 	}
 	return payees, nil
 }

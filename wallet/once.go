@@ -41,10 +41,12 @@ type payOptions struct {
 	alias, knownAs   string
 	after            string
 
-	payees    []Payee // of a batch
-	deliverTo string
-	noSale    bool // the coin that is taken is the wallet's own money, coming back
-	posted    bool // see [Wallet.TakePosted]
+	payees     []Payee // of a batch
+	deliverTo  string
+	provider   string
+	unroutable error // why no new payment may go to its payees' providers
+	noSale     bool  // the coin that is taken is the wallet's own money, coming back
+	posted     bool  // see [Wallet.TakePosted]
 }
 
 // KeyMadeAt says when the caller first gave its key to any call, or any earlier time. It must be the same in every repeat. A wallet that has
@@ -230,9 +232,14 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	}
 	var badPayee error
 	o := gatherOptions(options)
+	if err := checkProviderName(o.provider); err != nil {
+		return Payment{}, err
+	} else if o.provider != "" && t.Reserves {
+		return Payment{}, errNotDelivered(o.provider)
+	}
 	if o.payees == nil {
-		badPayee = w.checkPayable(t.To) // outside the transaction, for which the owner's other calls wait
-		o.payees = []Payee{{t.To, t.Amount, cmp.Or(t.Request, t.Reference, t.Sale)}}
+		badPayee = cmp.Or(w.checkPayable(t.To), o.unroutable) // outside the transaction, for which the owner's other calls wait
+		o.payees = []Payee{{t.To, t.Amount, cmp.Or(t.Request, t.Reference, t.Sale), o.provider}}
 	}
 	var repeated bool
 	knownUnpaid := key.Name == "" && d == nil
@@ -243,7 +250,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	}
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
 		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {
-			if repeated && a.addDelivery(&s, o.deliverTo) {
+			if repeated && (a.addDelivery(&s, o.deliverTo) || o.unroutable == nil && a.addParcels(&s, o.payees)) {
 				a.setPayment(s)
 			}
 			return s, err
@@ -271,6 +278,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		s.Key = key
 		a.useOwnKey(s)
 		a.addDelivery(&s, o.deliverTo)
+		a.addParcels(&s, o.payees)
 		return s, nil
 	})
 	p.Repeated = repeated && p.Inputs != nil

@@ -33,7 +33,13 @@ type Payee struct {
 	To        money.Owner
 	Amount    uint64
 	Reference string // for the payer's statement; it may be empty
+	Provider  string // to which the receipt is delivered, if any: see [ToProvider]
 }
+
+// Line returns what makes two lines the same, which leaves out where their receipts go.
+func (p Payee) Line() Payee { return Payee{To: p.To, Amount: p.Amount, Reference: p.Reference} }
+
+func (p Payee) namesProvider() bool { return p.Provider != "" }
 
 // A PayeeResult is what has become of one line of a list.
 type PayeeResult struct {
@@ -92,7 +98,7 @@ func (k callerKey) namesContents() bool { return k.Name == contentsKeyPrefix+k.T
 
 // Check returns why no wallet of an issuer's money would pay a payee. The issuer may be left zero.
 func (p Payee) Check(issuer money.Owner) error {
-	return cmp.Or(checkAmount(p.Amount), checkOptional("a reference", p.Reference), checkPayable(p.To, issuer))
+	return cmp.Or(checkAmount(p.Amount), checkOptional("a reference", p.Reference), checkProviderName(p.Provider), checkPayable(p.To, issuer))
 }
 
 // checkPayees returns the total, or names the first bad lines.
@@ -268,12 +274,16 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 			return nil, maybePaid(err)
 		}
 	}
-	run.unpayable = w.store.checkNotSuccessor(payees, c.Info())
+	run.unpayable = cmp.Or(w.store.checkNotSuccessor(payees, c.Info()), o.unroutable)
 	err = w.update(func(a account) error {
-		if err := run.begin(a, c); err != nil || !o.dryRun {
+		if err := run.begin(a, c); err != nil {
 			return err
+		} else if o.dryRun {
+			return errDryRun // which saves nothing
+		} else if o.unroutable == nil {
+			w.deliverAgain(a, run.batches)
 		}
-		return errDryRun // which saves nothing
+		return nil
 	})
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)

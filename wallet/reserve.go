@@ -54,7 +54,7 @@ func (w *Wallet) planReservation(a account, info client.Info, payees []Payee, am
 	if err := cmp.Or(err, w.store.checkNotSuccessor(payees, info)); err != nil {
 		return saved{}, err
 	}
-	s, err := w.planTransfer(a, info, []Payee{{condition.Owner(), amount, payees[0].Reference}}, amount, deadline)
+	s, err := w.planTransfer(a, info, []Payee{{To: condition.Owner(), Amount: amount, Reference: payees[0].Reference}}, amount, deadline)
 	s.Reserves = condition
 	return s, err
 }

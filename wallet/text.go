@@ -7,8 +7,6 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
-
-	"kestrel.example/kestrel/money"
 )
 
 // maxNameBytes bounds an owner's name, a request's reference and a caller's key.
@@ -47,9 +45,4 @@ func cleanLines(pasted string) string {
 		lines[i] = strings.TrimSpace(line)
 	}
 	return strings.Join(lines, "")
-}
-
-// ParseAddress is [money.ParseAddress] for an address that a person has pasted. It ignores case, and all that [CleanWord] drops.
-func ParseAddress(pasted string) (money.Owner, error) {
-	return money.ParseAddress(strings.ToLower(CleanWord(pasted)))
 }

@@ -47,6 +47,9 @@ const (
 	ProviderServiceCoinsProcedure = "/kestrel.v1.ProviderService/Coins"
 	// ProviderServiceProofsProcedure is the fully-qualified name of the ProviderService's Proofs RPC.
 	ProviderServiceProofsProcedure = "/kestrel.v1.ProviderService/Proofs"
+	// ProviderServiceDirectoryProcedure is the fully-qualified name of the ProviderService's Directory
+	// RPC.
+	ProviderServiceDirectoryProcedure = "/kestrel.v1.ProviderService/Directory"
 	// ProviderServiceLineageProcedure is the fully-qualified name of the ProviderService's Lineage RPC.
 	ProviderServiceLineageProcedure = "/kestrel.v1.ProviderService/Lineage"
 )
@@ -69,6 +72,8 @@ type ProviderServiceClient interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
+	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
@@ -126,6 +131,13 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		directory: connect.NewClient[api.DirectoryRequest, api.DirectoryResponse](
+			httpClient,
+			baseURL+ProviderServiceDirectoryProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Directory")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		lineage: connect.NewClient[api.LineageRequest, api.LineageResponse](
 			httpClient,
 			baseURL+ProviderServiceLineageProcedure,
@@ -144,6 +156,7 @@ type providerServiceClient struct {
 	outcomes     *connect.Client[api.OutcomesRequest, api.OutcomesResponse]
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
 	proofs       *connect.Client[api.ProofsRequest, api.ProofsResponse]
+	directory    *connect.Client[api.DirectoryRequest, api.DirectoryResponse]
 	lineage      *connect.Client[api.LineageRequest, api.LineageResponse]
 }
 
@@ -177,6 +190,11 @@ func (c *providerServiceClient) Proofs(ctx context.Context, req *connect.Request
 	return c.proofs.CallUnary(ctx, req)
 }
 
+// Directory calls kestrel.v1.ProviderService.Directory.
+func (c *providerServiceClient) Directory(ctx context.Context, req *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error) {
+	return c.directory.CallUnary(ctx, req)
+}
+
 // Lineage calls kestrel.v1.ProviderService.Lineage.
 func (c *providerServiceClient) Lineage(ctx context.Context, req *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
 	return c.lineage.CallUnary(ctx, req)
@@ -200,6 +218,8 @@ type ProviderServiceHandler interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
+	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
@@ -253,6 +273,13 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	providerServiceDirectoryHandler := connect.NewUnaryHandler(
+		ProviderServiceDirectoryProcedure,
+		svc.Directory,
+		connect.WithSchema(providerServiceMethods.ByName("Directory")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	providerServiceLineageHandler := connect.NewUnaryHandler(
 		ProviderServiceLineageProcedure,
 		svc.Lineage,
@@ -274,6 +301,8 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceCoinsHandler.ServeHTTP(w, r)
 		case ProviderServiceProofsProcedure:
 			providerServiceProofsHandler.ServeHTTP(w, r)
+		case ProviderServiceDirectoryProcedure:
+			providerServiceDirectoryHandler.ServeHTTP(w, r)
 		case ProviderServiceLineageProcedure:
 			providerServiceLineageHandler.ServeHTTP(w, r)
 		default:
@@ -307,6 +336,10 @@ func (UnimplementedProviderServiceHandler) Coins(context.Context, *connect.Reque
 
 func (UnimplementedProviderServiceHandler) Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Proofs is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Directory is not implemented"))
 }
 
 func (UnimplementedProviderServiceHandler) Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {

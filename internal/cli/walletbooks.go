@@ -199,7 +199,7 @@ func refundCommand() *cobra.Command {
 			return err
 		}
 		options := paying.begin()
-		to, err := wallet.ParseAddress(args[1])
+		to, delivered, err := p.parsePayee(cmd, args[1])
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func refundCommand() *cobra.Command {
 			}
 			return unknown
 		}
-		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to, options...))
+		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to, append(options, delivered)...))
 	})
 	return paying.withExitCodes(always)
 }

@@ -127,6 +127,7 @@ To give up a list whose file is lost, give --give-up and its key, and no FILE.`
 		if *giveUp {
 			options = append(options, wallet.GiveUp())
 		}
+		p.warnIfUndelivered(cmd, slices.ContainsFunc(list.Payees, func(p wallet.Payee) bool { return p.Provider != "" }))
 		stop := showListProgress(ctx, cmd, p.wallet, key, len(list.Payees))
 		results, err := p.wallet.PayList(ctx, p.cluster, list.Payees, options...)
 		if stop(); results == nil || err != nil && !errors.Is(err, wallet.ErrPending) && !slices.ContainsFunc(results, hasPayment) {
@@ -225,7 +226,7 @@ func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, p
 		if r.OtherList != "" {
 			outcome += ", by a later list"
 		}
-		b.rows = append(b.rows, []any{list.Lines[i], p.To, p.Amount, keptAsText(p.Reference), outcome, receipt})
+		b.rows = append(b.rows, []any{list.Lines[i], wallet.FullAddress(p.To, p.Provider), p.Amount, keptAsText(p.Reference), outcome, receipt})
 	}
 	summary := map[string]any{"lines": len(results), "total": money.JSONAmountOf(list.Total), "paid": paid, "paid_earlier": earlier}
 	text := fmt.Sprintf("The list has %s, which add up to %d minor units.", plural(len(results), "line"), list.Total)

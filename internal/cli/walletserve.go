@@ -31,6 +31,9 @@ func serveCommand() *cobra.Command {
 	// This hands receipts to payees' banks. It is off because a request, which anyone can write, names the host to call.
 	// Use it for the banks that have given you a token. See journal/bank-service.md.
 	hostsPath := flags.String("deliver-to", "", `a file of the hosts to which receipts may be posted, each on a line such as "https://bank.example TOKEN"`)
+	// This lets other providers deliver receipts here. It is off because it opens a port to them, which the operator must publish.
+	// Use it at any bank whose customers are paid from other banks. See journal/delivery.md.
+	forBanks := flags.String("receipts-listen", "", "where to take receipts from other providers, such as :7301; have the operator publish it in the directory")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.RunE = func(*cobra.Command, []string) (err error) {
 		options := service.Options{Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
@@ -53,7 +56,7 @@ func serveCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(serviceGCPercent)
 		}
-		i := instance{cmd: cmd, path: *path, address: *address, scheme: scheme, provider: provider, Options: options}
+		i := instance{cmd: cmd, path: *path, address: *address, forBanks: *forBanks, scheme: scheme, provider: provider, Options: options}
 		return i.run()
 	}
 	return cmd
@@ -64,6 +67,7 @@ type instance struct {
 	service.Options
 	cmd                   *cobra.Command
 	path, address, scheme string
+	forBanks              string
 	provider              *caller
 	connected             *client.Client
 }
@@ -94,13 +98,21 @@ func (i *instance) serve(passphrase string) (err error) {
 	if err != nil {
 		return err
 	}
-	i.Cluster = i.connected
+	if i.forBanks != "" { // a standby leaves this port closed, so that other banks go on to the writer's
+		if i.FromBanks, err = net.Listen("tcp", i.forBanks); err != nil {
+			return errors.Join(fmt.Errorf("--receipts-listen: %w", err), listener.Close())
+		}
+	}
+	i.Cluster, i.Directory = i.connected, i.connected
 	fmt.Fprintf(i.cmd.OutOrStdout(), "Serving %s at %s://%s\n", i.path, i.scheme, listener.Addr())
 	return service.Run(i.cmd.Context(), listener, i.Options)
 }
 
 func (i *instance) connectAndListen() (_ net.Listener, err error) {
 	if i.connected == nil {
+		if i.Credential, err = i.provider.loadCredential(); err != nil {
+			return nil, err
+		}
 		if i.connected, err = i.provider.connect(dial.Once(i.cmd.Context())); err != nil { // while it waited, no other command could use the file
 			return nil, err
 		}

@@ -134,14 +134,14 @@ func refundSaleCommand() *cobra.Command {
 	paying := addPaying(cmd)
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, amount := paying.begin(), uint64(0)
-		to, err := wallet.ParseAddress(args[1])
+		to, delivered, err := p.parsePayee(cmd, args[1])
 		if err == nil && len(args) == 3 {
 			amount, err = parseAmount(args[2])
 		}
 		if err != nil {
 			return err
 		}
-		return p.report(p.wallet.RefundSale(ctx, p.cluster, args[0], amount, to, options...))
+		return p.report(p.wallet.RefundSale(ctx, p.cluster, args[0], amount, to, append(options, delivered)...))
 	})
 	return paying.withExitCodes(never)
 }

@@ -46,6 +46,7 @@ const (
 	Retain       Verb = "retain"        // Seconds and At
 	ExpectIssuer Verb = "expect-issuer" // Issuer
 	UseCoinKey   Verb = "use-coin-key"  // Amount, which is the version
+	Publish      Verb = "publish"       // Provider and Addresses
 	Wait         Verb = "wait"          // Job and Seconds; the map's leader says how much is left of a cut's wait
 	Claim        Verb = "claim"         // a new replica asks for the right to found its place in its group
 	Advance      Verb = "advance"       // After; the map's leader takes the jobs as far as the facts allow
@@ -72,6 +73,7 @@ type Command struct {
 	Level     release.Level              `json:"level,omitzero"`
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
 	Issuer    money.Owner                `json:"issuer,omitzero" level:"1"`
+	Addresses []string                   `json:"addresses,omitempty" level:"3"`
 
 	// These two go with Issuer; see [protocol.IssuerDate].
 	Overrules     uint64 `json:"overrules,omitzero" level:"2"`
@@ -165,7 +167,7 @@ func (m *Map) Apply(c Command) (*Map, error) {
 	switch {
 	case bytes.Equal(changed, unchanged):
 		return nil, errors.New("there is nothing to change")
-	case len(changed) > MaxBytes/2 && (c.Verb == Add || c.Verb == Move || c.Verb == Accept || c.Verb == List):
+	case len(changed) > MaxBytes/2 && (c.Verb == Add || c.Verb == Move || c.Verb == Accept || c.Verb == List || len(c.Addresses) > 0):
 		return nil, errors.New("the map is too large to take more")
 	case next.Epoch() != m.Epoch():
 		return nil, errors.New("the map has used all the versions of its epoch: run `kestrel change refound-map`")
@@ -231,6 +233,8 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.finalise(c.Level, c.Without, c.Facts)
 	case LimitDust:
 		err = m.LimitDust(c.Provider, c.Amount)
+	case Publish:
+		err = m.Publish(c.Provider, c.Addresses)
 	case Retain:
 		err = m.retain(c.Seconds, min(c.At, c.Facts.Now.Unix())) // so one clock that is ahead deletes nothing early
 	case ExpectIssuer:

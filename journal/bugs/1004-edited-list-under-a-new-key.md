@@ -53,3 +53,18 @@ The tests are `TestAListThatIsEditedBeyondRecognitionPaysNoLineAgain`, `TestALis
 
 The tests fail on the old code. A second reader found no way past the rule while a list is unfinished. The list is finished just before its reply is sent, so a lost reply, or a file of outcomes that cannot be written, leaves a copy free to pay under a new key.
 Only the payer's next call could show that it has heard, and that call is the same as next month's. The known issues list it.
+
+## After a lost reply
+
+2027-01-10. Only the payer knows whether it has heard a reply, so it must now say so. A new list is refused if one of the last 35 days has paid any of its lines, unless `after` names that list or a later one.
+A caller that missed June's reply still gives May's key, and is refused. One whose references have the month in them needs no change.
+
+| option | why not |
+|---|---|
+| A flag that says "again". | A program would always set it, also in its second try. |
+| One address in common, as for an unfinished list. | Every payroll would be refused, and a program that runs many lists at once has no last one to name. |
+| Over half of the lines in common. | That is the measure of resemblance that we deleted above. |
+| All history. | Each new list would decode every line that its owner has ever paid. |
+
+A copy in which *every* line is edited, or which comes after 35 days, is another list by anything that the wallet can see.
+The test is `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey`.

@@ -43,3 +43,10 @@ The test is `TestAmountsThatAreSplitInEveryLineAreRefused`.
 The tests fail on the old code. A second reader then had `May, 2027,5000` pay 2027, and `Lee, Ann,1017,5000` pay the id, in lists whose lines were all full.
 Such a comma has a space after it, where the delimiter after the address has none. That now counts as a split (`TestADelimiterWithASpaceAfterItPushesNoAmountAlong`).
 It is still missed if the writer puts a space after every delimiter, or after none, since a sound list then has the same bytes. The known issues list that.
+
+## The last case
+
+2027-01-10. A line is now refused whenever a cell without quotes stands between its address and its amount, and anything like an amount stands after that, whatever the delimiter, the spacing and the other lines.
+That is every line in which a split could have pushed the amount along, so the rules about spacing and about the lines' lengths are deleted.
+The cost is the one that we would not pay before: a list with a name, an amount and a numbered reference, in that order, needs its columns moved or its names quoted.
+The test is `TestADelimiterInTextPushesNoAmountAlongHoweverItIsSpaced`.

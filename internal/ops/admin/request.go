@@ -30,7 +30,7 @@ func requireArguments(c clustermap.Command) error {
 		return cmp.Or(strict.Require("provider", c.Provider != ""), strict.Require("serial", c.Serial != ""))
 	case clustermap.Revoke:
 		return strict.Require("serial", c.Serial != "" || c.Provider != "")
-	case clustermap.Limit, clustermap.LimitDust:
+	case clustermap.Limit, clustermap.LimitDust, clustermap.Publish:
 		return strict.Require("provider", c.Provider != "")
 	default:
 		return nil

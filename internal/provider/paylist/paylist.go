@@ -164,10 +164,10 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 	checks.Wait()
 	seen := make(map[wallet.Payee]int)
 	for i, p := range list.Payees {
-		if first, twice := seen[p]; twice && errs[i] == nil {
+		if first, twice := seen[p.Line()]; twice && errs[i] == nil {
 			errs[i] = fmt.Errorf("it repeats line %d: remove it, or give each a reference of its own to pay both", first)
 		}
-		if seen[p] = rows[i].line; errs[i] != nil {
+		if seen[p.Line()] = rows[i].line; errs[i] != nil {
 			errs[i] = fmt.Errorf("line %d: %w", rows[i].line, errs[i])
 		}
 		list.Lines, list.Total = append(list.Lines, rows[i].line), min(list.Total+p.Amount, money.MaxValue+1)
@@ -208,7 +208,7 @@ func (l layout) payee(r row, format Format, issuer money.Owner) (p wallet.Payee,
 	if strings.Join(r.cells[min(len(l.headings.cells), len(r.cells)):], "") != "" {
 		return p, errors.New("it has more cells than there are headings: put quotes around any cell that has the delimiter in it")
 	}
-	if p.To, err = wallet.ParseAddress(r.cell(l.address)); err != nil {
+	if p.To, p.Provider, err = wallet.ParseFullAddress(r.cell(l.address)); err != nil {
 		return p, err
 	}
 	if p.Amount, err = format.amount(r.cell(l.amount)); err != nil {

@@ -77,25 +77,13 @@ func (s *server) takeReceipt(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, connect.CodeInvalidArgument, "%.200s", err)
 		return
 	}
-	if err := s.keep(r.Context(), r.PathValue("owner"), receipt); err != nil { // the caller is another bank, which must not learn who has an account here
+	if err := s.Store.TakeFor(r.Context(), s.Cluster, r.PathValue("owner"), receipt, r.Context().Value(callerKey{}).(bearer).Name); err != nil {
+		// The caller is another bank, which must not learn who has an account here.
 		s.Log.Info("a receipt was not taken", "payment", receipt.Coin.Payment, "error", err)
 		refuse(w, r, connect.CodeUnavailable, "the receipt was not taken")
 		return
 	}
 	fmt.Fprintln(w, "{}")
-}
-
-// keep fails while the owner's wallet is stale. Its bank may yet go back to a later copy, which must then get the receipt too.
-func (s *server) keep(ctx context.Context, owner string, receipt wallet.Receipt) error {
-	payee, err := s.Store.Wallet(owner)
-	if err != nil {
-		return err
-	}
-	if err := payee.TakePosted(ctx, s.Cluster, receipt, ctx.Value(callerKey{}).(bearer).Name); err != nil {
-		return err
-	}
-	balance, err := payee.Balance()
-	return cmp.Or(err, balance.Err())
 }
 
 func newPostingClient() *http.Client {

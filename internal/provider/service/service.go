@@ -1,5 +1,5 @@
 // Package service is the network side of "kestrel wallet serve": who may call, how much, and where receipts are posted.
-// It admits nobody without a token, and has no rule about money. Those are all in package wallet.
+// It admits nobody without a token or a provider's credential, and has no rule about money. Those are all in package wallet.
 package service
 
 import (
@@ -29,6 +29,8 @@ import (
 
 	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
 	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -49,6 +51,7 @@ var (
 	small    = size{16 << 10, 32_768, 30 * time.Second}
 	handedIn = size{16 << 10, 4096, 30 * time.Second}
 	pages    = size{16 << 10, 64, 30 * time.Second}
+	many     = size{4 << 20, 64, 30 * time.Second}
 	large    = size{64 << 20, 4, 10 * time.Minute}
 )
 
@@ -66,6 +69,7 @@ var (
 	calls = map[string]route{
 		"Pay": {small, payers}, "Refund": {small, payers}, "Receive": {small, payers}, "Cancel": {small, payers}, "MakeRequest": {small, payers},
 		"PayList": {large, payers}, "AddOwners": {large, payers}, "PrepareOrder": {large, payers}, "SubmitOrder": {large, payers}, "ListOrders": {large, payers},
+		"PayMany": {many, payers}, "ReceiveMany": {many, payers}, "ListDeliveries": {pages, readers},
 		"Sign": {small, payers}, "Reserve": {small, payers}, "TakeToken": {small, payers}, "Capture": {small, payers},
 		"Reclaim": {pages, payers}, "Prove": {pages, payers}, "RecoverAuthority": {large, payers},
 		"GetOwner": {small, readers}, "GetRequest": {small, readers}, "GetPayment": {small, readers},
@@ -81,6 +85,10 @@ type Options struct {
 	TLS     *tls.Config // which a listener needs unless it is on loopback
 	Hosts   Hosts
 	Log     *slog.Logger
+	// With Directory and Credential, the service delivers receipts to other providers. With FromBanks too, it takes theirs there.
+	Directory  Directory
+	Credential *pki.Credential
+	FromBanks  net.Listener
 }
 
 type server struct {
@@ -106,7 +114,7 @@ func Listen(address string, hasTLS bool) (net.Listener, error) {
 // Run serves until ctx ends. It also serves the commands, finishes pending payments, merges coins and delivers receipts.
 func Run(ctx context.Context, listener net.Listener, o Options) error {
 	s := &server{Options: o, places: make(map[size]chan struct{}), queue: newQueue(o.Store.IsBusy, queuedPerCore*runtime.GOMAXPROCS(0))}
-	for _, kind := range []size{small, handedIn, pages, large} {
+	for _, kind := range []size{small, handedIn, pages, many, large} {
 		s.places[kind] = make(chan struct{}, kind.atOnce)
 	}
 	s.seconds = prometheus.NewHistogramVec(prometheus.HistogramOpts{
@@ -117,6 +125,12 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_wallet_calls_open", Help: "Ordinary calls under way."}, func() float64 { return float64(len(s.places[small])) }))
 
 	serving := wallet.ServiceOptions{Delivers: o.Hosts.lists, CheckCaller: s.checkCaller}
+	if o.Directory != nil {
+		serving.FindsProvider = d.listings.takesReceipts
+	}
+	if o.FromBanks != nil {
+		serving.Provider = o.Credential.Name
+	}
 	mux, api := http.NewServeMux(), o.Store.Handler(o.Cluster, serving)
 	for name, r := range calls {
 		mux.Handle("/"+walletapiconnect.WalletServiceName+"/"+name, s.guard(name, r, typed(api)))
@@ -138,6 +152,14 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	})
 	group.Go(func() error { return o.Store.ServeWith(ctx, o.Cluster, serving) })
 	group.Go(func() error { d.run(ctx); return nil })
+	if o.FromBanks != nil {
+		group.Go(func() error { return s.serveBanks(ctx, o.FromBanks, d.listings) })
+		group.Go(func() error {
+			for o.Store.IndexOwners(ctx) != nil && sleep.For(ctx, time.Second) { // a store that has failed for good is reported below
+			}
+			return nil
+		})
+	}
 	group.Go(func() error {
 		o.Store.Maintain(ctx, o.Cluster, func(err error) { o.Log.Warn("work in the background failed", "error", fmt.Sprintf("%.1000s", err)) })
 		return nil
