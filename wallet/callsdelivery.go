@@ -65,8 +65,12 @@ func (h handler) listDeliveries(_ context.Context, in *walletapi.ListDeliveriesR
 					out.Next = base64.RawURLEncoding.EncodeToString(key)
 					return nil
 				}
-				if row := waitingIn(table, text); in.Destination == "" || in.Destination == row.Provider {
-					out.Deliveries = append(out.Deliveries, h.store.account(tx, ownerInKey(key)).deliveryMessages(row)...)
+				switch a, row := h.store.account(tx, ownerInKey(key)), waitingIn(table, text); {
+				case in.Destination != "" && in.Destination != row.Provider:
+				case !in.CountOnly:
+					out.Deliveries = append(out.Deliveries, a.deliveryMessages(row)...)
+				case len(a.pending(row.Ref.Digest[:])) == 0:
+					out.Count += int64(len(row.Outputs))
 				}
 			}
 			from = nil

@@ -110,7 +110,7 @@ func (s *Store) Parcels(tell func(p Parcel, receipts int)) error {
 		for key, text := range tx.Ascend([]byte{parcelTable}, nil) {
 			var row parcelRow
 			decodeRow(text, &row)
-			if a := s.account(tx, ownerInKey(key)); !a.isPending(row.Ref) {
+			if a := s.account(tx, ownerInKey(key)); len(a.pending(row.Ref.Digest[:])) == 0 {
 				tell(Parcel{a.name, row.Provider, row.Ref}, len(row.Outputs))
 			}
 		}

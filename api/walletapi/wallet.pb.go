@@ -5009,7 +5009,9 @@ type ListDeliveriesRequest struct {
 	// Only those for one provider, or one URL.
 	Destination string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Empty at first, and then the last response's next.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Give only how many there are, in all.
+	CountOnly     bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5058,12 +5060,21 @@ func (x *ListDeliveriesRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ListDeliveriesRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
 type ListDeliveriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// About 10,000 at most.
 	Deliveries []*Delivery `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// Empty if there are no more.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// If only that was asked for.
+	Count         int64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5110,6 +5121,13 @@ func (x *ListDeliveriesResponse) GetNext() string {
 		return x.Next
 	}
 	return ""
+}
+
+func (x *ListDeliveriesResponse) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 type Delivery struct {
@@ -5636,15 +5654,18 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\v2 .kestrel.wallet.v1.ReceiveAnswerR\aanswers\"\x83\x01\n" +
 	"\rReceiveAnswer\x12>\n" +
 	"\bresponse\x18\x01 \x01(\v2\".kestrel.wallet.v1.ReceiveResponseR\bresponse\x122\n" +
-	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"Q\n" +
+	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"p\n" +
 	"\x15ListDeliveriesRequest\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"i\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnly\"\x7f\n" +
 	"\x16ListDeliveriesResponse\x12;\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x1b.kestrel.wallet.v1.DeliveryR\n" +
 	"deliveries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xb6\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xb6\x01\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +

@@ -73,7 +73,7 @@ type Command struct {
 	Level     release.Level              `json:"level,omitzero"`
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
 	Issuer    money.Owner                `json:"issuer,omitzero" level:"1"`
-	Addresses []string                   `json:"addresses,omitempty" level:"3"`
+	Addresses []string                   `json:"addresses,omitzero" level:"3"`
 
 	// These two go with Issuer; see [protocol.IssuerDate].
 	Overrules     uint64 `json:"overrules,omitzero" level:"2"`

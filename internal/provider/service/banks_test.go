@@ -136,6 +136,9 @@ func TestWagesReachEachBankThroughARestartWhateverWaitsForADeadOne(t *testing.T)
 	if left := employer.waiting(""); alive.holds("ann") != 600 || alive.holds("bob") != 600 || len(left) != 301 || employer.waiting("alive")[0].To+"@alive" != stranger {
 		t.Fatalf("ann has %d, bob has %d, and %d receipts wait", alive.holds("ann"), alive.holds("bob"), len(left))
 	}
+	if count := must(ask[walletapi.ListDeliveriesResponse](employer, "ListDeliveries", &walletapi.ListDeliveriesRequest{Destination: "dead", CountOnly: true})).Count; count != 300 {
+		t.Errorf("%d are counted", count)
+	}
 	employer.stop()
 	dead.serve()
 	employer.serve()
