@@ -23,7 +23,7 @@ func FuzzAVX2AgreesWithTheLibrary(f *testing.F) {
 		for i, b := range change {
 			raw[i%len(raw)] ^= b
 		}
-		claims[lane] = Claim{[32]byte(raw), [64]byte(raw[32:]), [32]byte(raw[96:])}
+		claims[lane] = Claim{[32]byte(raw), [64]byte(raw[32:]), [32]byte(raw[96:]), Hint{}}
 		var want [Lanes]bool
 		for i := range claims {
 			want[i] = i != lane || libraryVerdict(&claims[i])

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+
+	"kestrel.example/kestrel/internal/crypto/pippenger"
 )
 
 func holds(e *Equation, claims []Claim) bool {
@@ -74,15 +76,15 @@ func TestErrorsDoNotCancelInAnEquation(t *testing.T) {
 // Random coefficients seldom have digits that are all alike, all zero, or all as large as they can be.
 func TestTheSumIsRightForAnyDigits(t *testing.T) {
 	s, e := start(t), new(Equation)
-	for n := range 40 * len(layouts) {
-		l, round := layouts[n/40], n%40
+	for n := range 40 * len(pippenger.Layouts) {
+		l, round := pippenger.Layouts[n/40], n%40
 		claims := s.claims(Lanes*(1+s.IntN(3)), func(s source) Claim { return s.flipped(s.unusual()) })
 		claims = slices.DeleteFunc(claims, func(c Claim) bool { e.Add([]Claim{c}); malformed := e.malformed; e.Holds(); return malformed })
 		e.Add(claims)
 		want := edwards25519.NewIdentityPoint()
 		for i, c := range claims {
 			z, biased := new(big.Int), new(big.Int)
-			for _, bits := range slices.Backward(l.bits[:l.shortWords]) {
+			for _, bits := range slices.Backward(l.Bits[:l.ShortWords]) {
 				zero := int64(1) << (bits - 1)
 				digits := []int64{0, 1, zero - 1, zero, zero + 1, 2*zero - 1}
 				for range Lanes {
@@ -139,8 +141,9 @@ func BenchmarkEquation(b *testing.B) {
 	claims, e := start(b).claims(MaxEquationClaims, source.honest), new(Equation)
 	for _, size := range []int{32, MinEquationClaims, 64, 128, 256, 512, 1024, MaxEquationClaims} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			some := make([]Claim, size)
 			for i := 0; i < b.N; i += size {
-				if !holds(e, claims[i%len(claims):][:size]) {
+				if copy(some, claims[i%len(claims):]); !holds(e, some) { // a copy, or they would have hints
 					b.Fatal("it does not hold")
 				}
 			}

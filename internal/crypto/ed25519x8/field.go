@@ -46,19 +46,26 @@ var (
 	rootOfMinusOne = everyLane(wide{0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b})
 )
 
+// get returns one lane's number, reduced below p.
+func (e *element) get(lane int) wide {
+	l0, l1, l2, l3, l4 := e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]
+	// The number is below 2p. It is p or more just if adding 19 carries into bit 255,
+	// and then p is subtracted by adding 19 and dropping that bit.
+	l0 += 19 * ((((((l0+19)>>51+l1)>>51+l2)>>51+l3)>>51 + l4) >> 51)
+	l1 += l0 >> 51
+	l2 += l1 >> 51
+	l3 += l2 >> 51
+	l4 += l3 >> 51
+	l0, l1, l2, l3, l4 = l0&low51, l1&low51, l2&low51, l3&low51, l4&low51
+	return wide{l0 | l1<<51, l1>>13 | l2<<38, l2>>26 | l3<<25, l3>>39 | l4<<12}
+}
+
 // inspect returns the lanes that are zero, and those that are odd, once they are reduced below p.
 func (e *element) inspect() (zero, odd mask) {
 	for lane := range Lanes {
-		l0, l1, l2, l3, l4 := e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]
-		// The number is below 2p. It is p or more just if adding 19 carries into bit 255,
-		// and then p is subtracted by adding 19 and dropping that bit.
-		l0 += 19 * ((((((l0+19)>>51+l1)>>51+l2)>>51+l3)>>51 + l4) >> 51)
-		l1 += l0 >> 51
-		l2 += l1 >> 51
-		l3 += l2 >> 51
-		l4 += l3 >> 51
-		zero |= maskIf((l0|l1|l2|l3|l4)&low51 == 0, lane)
-		odd |= maskIf(l0&1 == 1, lane)
+		n := e.get(lane)
+		zero |= maskIf(n.w0|n.w1|n.w2|n.w3 == 0, lane)
+		odd |= maskIf(n.w0&1 == 1, lane)
 	}
 	return zero, odd
 }

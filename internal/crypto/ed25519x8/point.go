@@ -19,6 +19,8 @@ func (p *point) isIdentity() mask {
 type decoder struct {
 	y, u, v pair
 	ladder  ladder
+	exist   mask // the lanes in which both points do
+	_       [cacheLine - 1]byte
 }
 
 // decode returns the lanes in which both points exist. It takes their y from d.y,
@@ -26,7 +28,8 @@ type decoder struct {
 func (d *decoder) decode(points *[2]point, odd [2]mask) mask {
 	d.begin()
 	raise(&d.ladder)
-	return d.finish(points, odd)
+	d.finish()
+	return d.place(points, odd)
 }
 
 // begin is the part of decode before the power. x² = u/v. If that has a root, then u(uv)^((p-5)/8) is a root of either it or its negative.
@@ -40,29 +43,35 @@ func (d *decoder) begin() {
 	d.ladder[base].mul(&d.u, &d.v)
 }
 
-// finish is the part of decode after the power.
-func (d *decoder) finish(points *[2]point, odd [2]mask) mask {
+// finish follows the power, and leaves a root for each point in its place.
+func (d *decoder) finish() {
 	roots, vxx, t := &d.ladder[raised], &d.ladder[tempS], &d.ladder[tempT][0]
 	roots.mul(roots, &d.u)
 	squareBoth(vxx, roots)
 	vxx.mul(vxx, &d.v)
 
-	exist := allLanes
-	for i := range points {
-		p, x := &points[i], &roots[i]
+	d.exist = allLanes
+	for i := range roots {
+		x := &roots[i]
 		sub(t, &vxx[i], &d.u[i])
 		isRoot := t.isZero()
 		add(t, &vxx[i], &d.u[i])
-		exist &= isRoot | t.isZero()
+		d.exist &= isRoot | t.isZero()
 		mul(t, x, rootOfMinusOne)
 		choose(x, x, t, isRoot)
+	}
+}
 
+// place is the end of decode, which gives each root its sign.
+func (d *decoder) place(points *[2]point, odd [2]mask) mask {
+	for i := range points {
+		p, x, t := &points[i], &d.ladder[raised][i], &d.ladder[tempT][0]
 		_, isOdd := x.inspect()
 		sub(t, zero, x)
 		choose(&p.e, t, x, isOdd^odd[i])
 		p.f, p.g, p.h = *one, *one, d.y[i]
 	}
-	return exist
+	return d.exist
 }
 
 // tabulate sets row j of each lane to j times p, whose denominators must be 1. It spoils p, and leaves row 0 alone.

@@ -22,6 +22,8 @@ import (
 // Lanes is how many signatures are verified at once. Fewer take just as long.
 const Lanes = 8
 
+const cacheLine = 64
+
 var (
 	// hasIFMA chooses the kernels. Both sets keep the same numbers in memory.
 	hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
@@ -40,6 +42,7 @@ type Claim struct {
 	Key       [32]byte
 	Signature [64]byte
 	Message   [32]byte
+	Hint      Hint
 }
 
 // A reader turns up to eight claims into points and scalars. An empty lane gets the claim of all zeros, which is true.
@@ -49,6 +52,8 @@ type reader struct {
 	k, s    wides
 	decoder decoder
 	points  [2]point // A and R
+	odd     [2]mask  // the lanes in which each one's x is
+	_       [cacheLine - 2]byte
 }
 
 // A Verifier is the memory in which one goroutine verifies. No call depends on what an earlier one left there.
@@ -66,7 +71,7 @@ type Verifier struct {
 	calls uint
 }
 
-// Verify reports which of up to eight claims are true.
+// Verify reports which of up to eight claims are true, and leaves them their hints.
 func (v *Verifier) Verify(claims []Claim) (valid [Lanes]bool) {
 	if v.calls++; v.calls%selfTestCalls == 1 {
 		v.SelfTest()
@@ -84,43 +89,41 @@ func (v *Verifier) Verify(claims []Claim) (valid [Lanes]bool) {
 func (v *Verifier) verify(claims []Claim) (passed mask) {
 	v.load(claims)
 	hash(&v.digest, &v.hashed)
-	return v.decide()
+	return v.decide(claims)
 }
 
+// load also gives the decoder the y of both points.
 func (v *reader) load(claims []Claim) {
+	v.odd = [2]mask{}
 	for lane := range Lanes {
-		c := &Claim{}
-		if lane < len(claims) {
-			c = &claims[lane]
+		c := inLane(claims, lane)
+		for i, encoded := range [2]wide{wideOf(&c.Key), wideOf((*[32]byte)(c.Signature[:32]))} {
+			v.hashed[1-i].set(lane, encoded)
+			v.decoder.y[i].set(lane, encoded)
+			v.odd[i] |= maskIf(encoded.negative(), lane)
 		}
-		v.hashed[0].set(lane, wideOf((*[32]byte)(c.Signature[:32])))
-		v.hashed[1].set(lane, wideOf(&c.Key))
 		v.hashed[2].set(lane, wideOf(&c.Message))
 		v.s.set(lane, wideOf((*[32]byte)(c.Signature[32:])))
 	}
 }
 
-// split sets k, and the y of both points. It returns the lanes in which each x is odd, and those whose s is below L.
-func (v *reader) split() (odd [2]mask, passed mask) {
+// reduce sets k, and returns the lanes whose s is below L.
+func (v *reader) reduce() (passed mask) {
 	for lane := range Lanes {
-		for i := range odd {
-			encoded := v.hashed[1-i].get(lane)
-			v.decoder.y[i].set(lane, encoded)
-			odd[i] |= maskIf(encoded.negative(), lane)
-		}
 		passed |= maskIf(v.s.get(lane).below(order), lane)
 	}
 	mulAddScalars(&v.k, &v.digest[1], twoTo256, &v.digest[0])
-	return odd, passed
+	return passed
 }
 
-func (v *Verifier) decide() mask {
-	odd, passed := v.split()
+func (v *Verifier) decide(claims []Claim) mask {
+	odd, passed := v.odd, v.reduce()
+	findRoots(claims, &v.decoder)
 
 	// With k = ±r/t, the equation becomes 8(tsB - tR ∓ rA) = 0. The minus signs go into the points.
 	negative := v.fraction.find(&v.k)
 	mulAddScalars(&v.s, &v.s, &v.fraction.t, zeros)
-	passed &= v.decoder.decode(&v.points, [2]mask{odd[0] ^ ^negative, ^odd[1]})
+	passed &= v.decoder.place(&v.points, [2]mask{odd[0] ^ ^negative, ^odd[1]})
 	v.combine(&v.fraction.r, &v.fraction.t, &v.s)
 	return passed & v.sum.hasSmallOrder()
 }

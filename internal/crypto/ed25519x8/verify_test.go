@@ -25,7 +25,7 @@ func must[T any](v T, err error) T {
 }
 
 func claimOf(key, r, s, message [32]byte) Claim {
-	return Claim{key, [64]byte(append(r[:], s[:]...)), message}
+	return Claim{key, [64]byte(append(r[:], s[:]...)), message, Hint{}}
 }
 
 func scalarOf(n *big.Int) *edwards25519.Scalar {
@@ -75,7 +75,7 @@ func (s source) honest() Claim  { return s.signed(primeOrder, primeOrder, nil) }
 func (s source) unusual() Claim { return s.signed(s.IntN(3), s.IntN(3), nil) }
 
 func (s source) flipped(c Claim) Claim {
-	(*[unsafe.Sizeof(c)]byte)(unsafe.Pointer(&c))[s.IntN(int(unsafe.Sizeof(c)))] ^= 1 << s.IntN(8)
+	(*[unsafe.Sizeof(c)]byte)(unsafe.Pointer(&c))[s.IntN(int(unsafe.Offsetof(c.Hint)))] ^= 1 << s.IntN(8)
 	return c
 }
 
@@ -200,7 +200,7 @@ func TestVerdictsAreRightForAnyHash(t *testing.T) {
 			v.digest[0].set(lane, wideOfBig(digest))
 			v.digest[1].set(lane, wideOfBig(digest.Rsh(digest, 256)))
 		}
-		if v.load(claims[:]); v.decide() != want {
+		if v.load(claims[:]); v.decide(claims[:]) != want {
 			t.Fatalf("%x with the hashes %x: want %08b", claims, v.digest, want)
 		}
 	}
@@ -213,7 +213,7 @@ func TestAKeyOffTheCurveIsRefusedThoughTheEquationHolds(t *testing.T) {
 	offCurve := onCurve
 	offCurve.Key = [32]byte{2}
 	v.load([]Claim{onCurve, offCurve})
-	if passed := v.decide() & 0b11; passed != 0b01 {
+	if passed := v.decide(nil) & 0b11; passed != 0b01 {
 		t.Errorf("the verdicts are %02b", passed)
 	}
 }
@@ -272,7 +272,7 @@ func BenchmarkVerify(b *testing.B) {
 		v.digest = [2]wides{*widesOf(wide{w3: 1}), *zeros}
 		for i := 0; i < b.N; i += Lanes {
 			v.load(good[i%len(good):][:Lanes])
-			v.decide()
+			v.decide(nil)
 		}
 	})
 }

@@ -20,7 +20,7 @@ type kernel struct {
 }
 
 // A library is one package's kernels, and the units for which they are written.
-// If there are two, the package's variable hasIFMA chooses between them.
+// The package's variable hasIFMA chooses between them.
 type library struct {
 	name    string
 	kernels []kernel
@@ -29,7 +29,7 @@ type library struct {
 
 var libraries = []library{
 	{"ed25519x8", ed25519Kernels, []*unit{ifma, avx2}},
-	{"p256x8", p256Kernels, []*unit{ifma}},
+	{"p256x8", p256Kernels, []*unit{ifma, avx2}},
 }
 
 // on reports whether a unit has the kernel. If not, its package has a Go function whose name ends in InGo.
@@ -77,10 +77,7 @@ func (l library) assembly(u *unit) []byte {
 func (l library) declarations() []byte {
 	code := fmt.Appendf(nil, header, "amd64 && !purego", "package "+l.name+"\n\nconst haveKernels = true")
 	for _, k := range l.kernels {
-		body := k.call(ifma)
-		if len(l.units) > 1 {
-			body = fmt.Sprintf("if hasIFMA {\n\t\t%s\n\t} else {\n\t\t%s\n\t}", body, k.call(avx2))
-		}
+		body := fmt.Sprintf("if hasIFMA {\n\t\t%s\n\t} else {\n\t\t%s\n\t}", k.call(ifma), k.call(avx2))
 		code = fmt.Appendf(code, "\n// %s %s\nfunc %[1]s(%[3]s) {\n\t%s\n}\n", k.name, k.comment, k.parameters, body)
 		for _, u := range l.units {
 			if k.on(u) {

@@ -71,9 +71,15 @@ func TestASpillDoesNotOverwriteAWordThatIsYetToBeRead(t *testing.T) {
 
 // The assembler silently uses AVX-512's encoding for operands that AVX2 does not allow. That shows on no processor which has both.
 func TestTheKernelsForAVX2NeedNoAVX512(t *testing.T) {
+	for _, l := range libraries {
+		t.Run(l.name, func(t *testing.T) { needsNoAVX512(t, l) })
+	}
+}
+
+func needsNoAVX512(t *testing.T, l library) {
 	const prefixOfAVX512 = 0x62
 	dir := t.TempDir()
-	text := bytes.Replace(libraries[0].assembly(avx2), []byte("#include"), []byte("#define RODATA 8\n#define NOPTR 16\n//"), 1)
+	text := bytes.Replace(l.assembly(avx2), []byte("#include"), []byte("#define RODATA 8\n#define NOPTR 16\n//"), 1)
 	if err := os.WriteFile(filepath.Join(dir, "kernels.s"), text, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -50,7 +50,11 @@ func (r residue) reduce(lastBits int, modulus *big.Int) residue {
 	limbs := append(r[:], constant(number(0)))
 	if plus(r[4].max, power(64-52)).BitLen() > lastBits {
 		limbs[4] = r[4].low(48)
-		addProduct(limbs, r[4].high(48), scalarConstant(minus(power(256), modulus)))
+		if top, weight := r[4].high(48), minus(power(256), modulus); target == avx2 && top.max.BitLen() < 64-52 {
+			addSmallMultiple(limbs, top, weight)
+		} else {
+			addProduct(limbs, top, scalarConstant(weight))
+		}
 	}
 	ripple(limbs[:5])
 	return residue(limbs).proved("carry", r.shadow(), modulus)
@@ -72,14 +76,24 @@ func montgomery(sum []*word, product *big.Int) residue {
 		sum[1] = sum[1].add(sum[0].high(52))
 		addProduct(sum[1:], sum[0].low(52), scalarConstant(above(plus(nistP, number(1)), 52)))
 	}
-	return residue(sum).proved("product", times(product, new(big.Int).ModInverse(power(260), nistP)), nistP)
+	return residue(sum).provedProduct(product)
+}
+
+func (r residue) provedProduct(product *big.Int) residue {
+	return r.proved("product", times(product, new(big.Int).ModInverse(power(260), nistP)), nistP)
 }
 
 func (r residue) mul(s residue) residue {
+	if target == avx2 {
+		return r.mulByHalves(s)
+	}
 	return montgomery(r.product(s), times(r.shadow(), s.shadow()))
 }
 
 func (r residue) square() residue {
+	if target == avx2 {
+		return r.squareByHalves()
+	}
 	c := newColumns()
 	for i, limb := range r {
 		addProduct(c[i:], limb, r[:i])

@@ -8,56 +8,135 @@ const haveKernels = true
 
 // add sets out to a+b modulo p.
 func add(out, a, b *residue) {
-	addIFMA(out, a, b)
+	if hasIFMA {
+		addIFMA(out, a, b)
+	} else {
+		addAVX2(out, a, b)
+	}
 }
 
 //go:noescape
 func addIFMA(out, a, b *residue)
 
+//go:noescape
+func addAVX2(out, a, b *residue)
+
 // sub sets out to a-b modulo p.
 func sub(out, a, b *residue) {
-	subIFMA(out, a, b)
+	if hasIFMA {
+		subIFMA(out, a, b)
+	} else {
+		subAVX2(out, a, b)
+	}
 }
 
 //go:noescape
 func subIFMA(out, a, b *residue)
 
+//go:noescape
+func subAVX2(out, a, b *residue)
+
 // mul sets out to a*b/2^260 modulo p.
 func mul(out, a, b *residue) {
-	mulIFMA(out, a, b)
+	if hasIFMA {
+		mulIFMA(out, a, b)
+	} else {
+		mulAVX2(out, a, b)
+	}
 }
 
 //go:noescape
 func mulIFMA(out, a, b *residue)
 
+//go:noescape
+func mulAVX2(out, a, b *residue)
+
+// square sets out to a*a/2^260 modulo p.
+func square(out, a *residue) {
+	if hasIFMA {
+		squareIFMA(out, a)
+	} else {
+		squareAVX2(out, a)
+	}
+}
+
+//go:noescape
+func squareIFMA(out, a *residue)
+
+//go:noescape
+func squareAVX2(out, a *residue)
+
 // mulScalars sets out to a*b modulo n.
 func mulScalars(out, a, b *residue) {
-	mulScalarsIFMA(out, a, b)
+	if hasIFMA {
+		mulScalarsIFMA(out, a, b)
+	} else {
+		mulScalarsAVX2(out, a, b)
+	}
 }
 
 //go:noescape
 func mulScalarsIFMA(out, a, b *residue)
 
+//go:noescape
+func mulScalarsAVX2(out, a, b *residue)
+
 // double doubles p. If its Z is zero, it stays so.
 func double(p *point) {
-	doubleIFMA(p)
+	if hasIFMA {
+		doubleIFMA(p)
+	} else {
+		doubleAVX2(p)
+	}
 }
 
 //go:noescape
 func doubleIFMA(p *point)
 
+//go:noescape
+func doubleAVX2(p *point)
+
 // addRows adds a row to each lane of p, or subtracts it. Z becomes zero if either's is, or if they have the same x.
 func addRows(p *point, rows *[Lanes]*row, negate mask) {
-	addRowsIFMA(p, rows, negate)
+	if hasIFMA {
+		addRowsIFMA(p, rows, negate)
+	} else {
+		addRowsAVX2(p, rows, negate)
+	}
 }
 
 //go:noescape
 func addRowsIFMA(p *point, rows *[Lanes]*row, negate mask)
 
+//go:noescape
+func addRowsAVX2(p *point, rows *[Lanes]*row, negate mask)
+
+// addAffineRows is addRows for rows whose Z is 1.
+func addAffineRows(p *point, rows *[Lanes]*row, negate mask) {
+	if hasIFMA {
+		addAffineRowsIFMA(p, rows, negate)
+	} else {
+		addAffineRowsAVX2(p, rows, negate)
+	}
+}
+
+//go:noescape
+func addAffineRowsIFMA(p *point, rows *[Lanes]*row, negate mask)
+
+//go:noescape
+func addAffineRowsAVX2(p *point, rows *[Lanes]*row, negate mask)
+
 // saveRows writes each lane of p to a row.
 func saveRows(p *point, rows *[Lanes]*row) {
-	saveRowsIFMA(p, rows)
+	if hasIFMA {
+		saveRowsIFMA(p, rows)
+	} else {
+		saveRowsAVX2(p, rows)
+	}
 }
 
 //go:noescape
 func saveRowsIFMA(p *point, rows *[Lanes]*row)
+
+//go:noescape
+func saveRowsAVX2(p *point, rows *[Lanes]*row)

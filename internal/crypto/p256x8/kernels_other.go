@@ -14,10 +14,14 @@ func sub(out, a, b *residue) { panic(noKernels) }
 
 func mul(out, a, b *residue) { panic(noKernels) }
 
+func square(out, a *residue) { panic(noKernels) }
+
 func mulScalars(out, a, b *residue) { panic(noKernels) }
 
 func double(p *point) { panic(noKernels) }
 
 func addRows(p *point, rows *[Lanes]*row, negate mask) { panic(noKernels) }
+
+func addAffineRows(p *point, rows *[Lanes]*row, negate mask) { panic(noKernels) }
 
 func saveRows(p *point, rows *[Lanes]*row) { panic(noKernels) }

@@ -21,8 +21,31 @@ func bytesOf(n *big.Int) []byte { return n.FillBytes(make([]byte, 32)) }
 // numberOf reads 32 bytes.
 func numberOf(b []byte) number {
 	be := binary.BigEndian
-	w0, w1, w2, w3 := be.Uint64(b[24:]), be.Uint64(b[16:]), be.Uint64(b[8:]), be.Uint64(b)
+	return numberOfWords(be.Uint64(b[24:]), be.Uint64(b[16:]), be.Uint64(b[8:]), be.Uint64(b))
+}
+
+func numberOfWords(w0, w1, w2, w3 uint64) number {
 	return number{w0 & limbMask, (w0>>52 | w1<<12) & limbMask, (w1>>40 | w2<<24) & limbMask, (w2>>28 | w3<<36) & limbMask, w3 >> 16}
+}
+
+// words returns the low 256 bits.
+func (a number) words() (w0, w1, w2, w3 uint64) {
+	return a[0] | a[1]<<52, a[1]>>12 | a[2]<<40, a[2]>>24 | a[3]<<28, a[3]>>36 | a[4]<<16
+}
+
+// put is the inverse of numberOf.
+func (a number) put(b []byte) {
+	w0, w1, w2, w3 := a.words()
+	for i, w := range [...]uint64{w3, w2, w1, w0} {
+		binary.BigEndian.PutUint64(b[8*i:], w)
+	}
+}
+
+func (a number) big() *big.Int {
+	var b [33]byte
+	b[0] = byte(a[4] >> 48)
+	a.put(b[1:])
+	return new(big.Int).SetBytes(b[:])
 }
 
 func (a number) plus(b number) number {
@@ -82,10 +105,10 @@ func (r *residue) equals(s *residue) (lanes mask) {
 	return lanes
 }
 
-// everyLane returns n times 2^shift modulo p.
-func everyLane(n *big.Int, shift uint) *residue {
+// everyLane returns n times 2^shift, reduced.
+func everyLane(n *big.Int, shift uint, modulus *big.Int) *residue {
 	r, shifted := new(residue), new(big.Int).Lsh(n, shift)
-	limbs := numberOf(bytesOf(shifted.Mod(shifted, curve.P)))
+	limbs := numberOf(bytesOf(shifted.Mod(shifted, modulus)))
 	for lane := range Lanes {
 		r.set(lane, limbs)
 	}
@@ -94,41 +117,13 @@ func everyLane(n *big.Int, shift uint) *residue {
 
 const numberBits = 5 * limbBits
 
-func coordinate(n *big.Int) *residue { return everyLane(n, numberBits) }
+func coordinate(n *big.Int) *residue { return everyLane(n, numberBits, curve.P) }
 
 var (
 	zero, one, three, curveB = new(residue), coordinate(big.NewInt(1)), coordinate(big.NewInt(3)), coordinate(curve.B)
 	// A product with one of these takes a number into Montgomery's form, or out of it.
-	toMontgomery, plainOne = everyLane(big.NewInt(1), 2*numberBits), everyLane(big.NewInt(1), 0)
-
-	rootExponent    = bytesOf(new(big.Int).Rsh(new(big.Int).Add(curve.P, big.NewInt(1)), 2))
-	inverseExponent = bytesOf(new(big.Int).Sub(curve.N, big.NewInt(2)))
+	toMontgomery, plainOne = everyLane(big.NewInt(1), 2*numberBits, curve.P), everyLane(big.NewInt(1), 0, curve.P)
 )
-
-// A ladder is a number's powers from 0 to 15, and a large power that is made of them.
-type ladder struct {
-	powers [16]residue
-	raised residue
-}
-
-// raise takes a coordinate to the rootExponent, and a scalar to the inverseExponent.
-// Each product waits for the one before it, so the two take turns.
-func raise(root, inverse *ladder, square, scalar *residue) {
-	root.powers[0], root.raised, inverse.powers[0], inverse.raised = *one, *one, *plainOne, *plainOne
-	for i := 1; i < len(root.powers); i++ {
-		mul(&root.powers[i], &root.powers[i-1], square)
-		mulScalars(&inverse.powers[i], &inverse.powers[i-1], scalar)
-	}
-	for i := range 2 * len(rootExponent) {
-		for range 4 {
-			mul(&root.raised, &root.raised, &root.raised)
-			mulScalars(&inverse.raised, &inverse.raised, &inverse.raised)
-		}
-		shift := 4 - i%2*4
-		mul(&root.raised, &root.raised, &root.powers[rootExponent[i/2]>>shift&15])
-		mulScalars(&inverse.raised, &inverse.raised, &inverse.powers[inverseExponent[i/2]>>shift&15])
-	}
-}
 
 // A mask has a bit for each lane.
 type mask uint8

@@ -63,7 +63,7 @@ func (v *Verifier) combine(ofBase, ofKey *[Lanes]digits) {
 				index, negative := ofBase[lane].at(place, baseBits)
 				rows[lane], negate = &base[index], negate|maskIf(negative, lane)
 			}
-			addRows(&v.sum, &rows, negate)
+			addAffineRows(&v.sum, &rows, negate)
 		}
 		if place == 0 {
 			return
@@ -72,6 +72,18 @@ func (v *Verifier) combine(ofBase, ofKey *[Lanes]digits) {
 			double(&v.sum)
 		}
 	}
+}
+
+// equals returns the lanes in which two points are finite, and the same.
+func (p *point) equals(q *point) mask {
+	var x, y [2]residue
+	for i, of := range [...][2]*point{{p, q}, {q, p}} {
+		square(&y[i], &of[1].z)
+		mul(&x[i], &y[i], &of[0].x)
+		mul(&y[i], &y[i], &of[1].z)
+		mul(&y[i], &y[i], &of[0].y)
+	}
+	return x[0].equals(&x[1]) & y[0].equals(&y[1]) &^ p.z.equals(zero) &^ q.z.equals(zero)
 }
 
 // setRows sets each lane of p to a row, or to its negative.
@@ -107,7 +119,7 @@ func rowsOf(lanes *[Lanes]row) (rows [Lanes]*row) {
 	return rows
 }
 
-// A baseTable holds G, 3G, 5G and so on.
+// A baseTable holds G, 3G, 5G and so on, each with a z of 1.
 type baseTable struct {
 	rows [1 << (baseBits - 1)]row
 	sum  uint32
@@ -117,7 +129,13 @@ var baseMultiples = sync.OnceValue(func() *baseTable {
 	table, g := new(baseTable), point{*coordinate(curve.Gx), *coordinate(curve.Gy), *one}
 	lanes := make([][Lanes]row, len(table.rows))
 	g.tabulate(lanes)
+	groups := make([]group, len(lanes))
 	for j := range lanes {
+		groups[j].sum.setRows(new(rowsOf(&lanes[j])), 0)
+	}
+	divide(groups)
+	for j := range lanes {
+		saveRows(&groups[j].sum, new(rowsOf(&lanes[j])))
 		table.rows[j] = lanes[j][0]
 		stopUnless(table.rows[j] == lanes[j][Lanes-1])
 	}

@@ -20,14 +20,33 @@ var known, _ = hex.DecodeString("0213d4374c0784ea8fb8bf0b7731cf7cc0b8f4c3808417e
 // SelfTest gives each lane a good signature and a forged one, and stops the process if one is misjudged. The lanes must be [Supported].
 func (v *Verifier) SelfTest() {
 	for _, good := range []mask{0x55, 0xaa} {
-		var claims [Lanes]Claim
-		for lane := range claims {
-			claims[lane] = Claim{[33]byte(known), [64]byte(known[33:]), [32]byte(bytes.Repeat([]byte{'k'}, 32))}
-			claims[lane].Digest[lane] ^= byte(^good >> lane & 1)
-		}
-		passed, undecided := v.verify(claims[:])
+		passed, undecided := v.verify(knownClaims(good))
 		stopUnless(passed == good && undecided == 0)
 	}
+}
+
+// selfTestEquations is how often an equation is tested, beginning with its first use.
+const selfTestEquations = 256
+
+// testEquation stops the process unless true claims hold, and one forgery spoils them.
+func (v *Verifier) testEquation() {
+	claims := knownClaims(allLanes)
+	v.verify(claims)
+	for _, forged := range []byte{0, 1} {
+		claims[v.equation.uses/selfTestEquations%Lanes].Digest[0] ^= forged
+		v.groups = loadAll(v.groups, claims)
+		stopUnless(v.equation.holds(v.groups) == (forged == 0))
+	}
+}
+
+// knownClaims returns a claim for each lane, which is true in some and forged in the others.
+func knownClaims(good mask) []Claim {
+	claims := make([]Claim, Lanes)
+	for lane := range claims {
+		claims[lane] = Claim{Key: [33]byte(known), Signature: [64]byte(known[33:]), Digest: [32]byte(bytes.Repeat([]byte{'k'}, 32))}
+		claims[lane].Digest[lane] ^= byte(^good >> lane & 1)
+	}
+	return claims
 }
 
 func (t *baseTable) freshSum() uint32 {

@@ -1,4 +1,4 @@
-// Package p256x8 verifies ECDSA signatures on the curve P-256. With AVX-512 IFMA it takes eight side by side, one in
+// Package p256x8 verifies ECDSA signatures on the curve P-256. With AVX2, or much sooner with AVX-512 IFMA, it takes eight side by side, one in
 // each lane of the vector registers. Elsewhere it uses the standard library, whose verdicts it always gives.
 //
 // A signature (r, s) of the digest e by the key Q is valid if Q is on the curve, r and s are from 1 to n-1, and
@@ -7,6 +7,8 @@
 // The lanes' formulas are right for all finite points, except when they add two that have the same x. That makes Z zero,
 // and no later step makes it anything else. So a lane whose last Z is not zero has met no exception, and any
 // other is left to the library. An honest signer all but never causes that, but a dishonest one always can.
+//
+// Claims that come with hints take a fifth of the time, since one equation then checks them all.
 //
 // The time that this package takes depends on its inputs, so it must never be given a secret.
 package p256x8
@@ -24,13 +26,17 @@ import (
 const Lanes = 8
 
 // Supported reports whether a [Verifier] uses the lanes on this processor.
-func Supported() bool { return haveKernels && ed25519x8.UsesIFMA() }
+func Supported() bool { return haveKernels && ed25519x8.Supported() }
+
+// hasIFMA chooses the kernels.
+var hasIFMA = ed25519x8.UsesIFMA()
 
 // A Claim says that a key has signed a digest. Its numbers have their most significant byte first.
 type Claim struct {
 	Key       [33]byte // 2 if y is even or 3 if it is odd, and then x
 	Signature [64]byte // r and then s, which may be in either half of its range
 	Digest    [32]byte
+	Hint      Hint
 }
 
 // Valid reports whether the standard library finds the claim true.
@@ -43,95 +49,123 @@ func (c *Claim) Valid() bool {
 	return err == nil && ecdsa.Verify(key, c.Digest[:], new(big.Int).SetBytes(c.Signature[:32]), new(big.Int).SetBytes(c.Signature[32:]))
 }
 
-// A Verifier is the memory in which one goroutine verifies. Its zero value is ready, and no call depends on what an earlier one left there.
-type Verifier struct {
-	// Every field but the last is a whole number of cache lines, and the allocator aligns the first.
-	r, s, e, t, u residue
-	root, inverse ladder
-	sum           point
-	multiples     [1 << (keyBits - 1)][Lanes]row // Q, 3Q, 5Q and so on
+// maxClaims is how many are taken at a time.
+const maxClaims = 1024
 
-	calls uint
+// A Verifier is the memory in which one goroutine verifies. Its zero value is ready, and no verdict depends on what an earlier call left there.
+type Verifier struct {
+	// These are each a whole number of cache lines, and the allocator aligns the first.
+	t, u      residue
+	sum       point
+	multiples [1 << (keyBits - 1)][Lanes]row // Q, 3Q, 5Q and so on
+
+	groups   []group
+	equation *equation // nil until it is needed
+	some     []Claim
+	calls    uint // for eight claims each
 }
 
-// Verify sets valid[i] to whether claims[i] is true.
+// Verify sets valid[i] to whether claims[i] is true. It leaves hints in nearly all that are, if it is [Supported].
 func (v *Verifier) Verify(claims []Claim, valid []bool) {
-	failed := false
-	for first := 0; first < len(claims); first += Lanes {
-		some := claims[first:min(first+Lanes, len(claims))]
-		passed, undecided := mask(0), allLanes
-		if Supported() {
-			if v.calls++; v.calls%selfTestCalls == 1 {
-				v.SelfTest()
+	clear(valid[:len(claims)])
+	for first := 0; first < len(claims); first += maxClaims {
+		some, valid := claims[first:min(first+maxClaims, len(claims))], valid[first:]
+		if !Supported() {
+			for i := range some {
+				valid[i] = some[i].Valid()
 			}
-			passed, undecided = v.verify(some)
+			continue
 		}
-		for lane := range some {
-			valid[first+lane] = passed.has(lane) || undecided.has(lane) && some[lane].Valid()
-			failed = failed || !(passed | undecided).has(lane)
+		v.passHinted(some, valid)
+		v.judgeTheRest(some, valid)
+	}
+}
+
+// passHinted passes the claims that have hints, if they are enough for an equation and it holds.
+func (v *Verifier) passHinted(claims []Claim, valid []bool) {
+	v.some = v.some[:0]
+	for i := range claims {
+		if valid[i] = claims[i].Hint != (Hint{}); valid[i] {
+			v.some = append(v.some, claims[i])
 		}
 	}
-	if failed {
+	if len(v.some) < minEquationClaims || !v.holds(v.some) {
+		clear(valid[:len(claims)])
+	}
+}
+
+func (v *Verifier) holds(claims []Claim) bool {
+	if v.equation == nil {
+		v.equation = newEquation()
+	}
+	if v.equation.uses++; v.equation.uses%selfTestEquations == 1 {
+		v.testEquation()
+	}
+	v.groups = loadAll(v.groups, claims)
+	return v.equation.holds(v.groups)
+}
+
+// judgeTheRest gives each claim that has not passed its own verdict.
+func (v *Verifier) judgeTheRest(claims []Claim, valid []bool) {
+	v.some = v.some[:0]
+	for i := range claims {
+		if !valid[i] {
+			v.some = append(v.some, claims[i])
+		}
+	}
+	if len(v.some) == 0 {
+		return
+	}
+	for range slices.Chunk(v.some, Lanes) {
+		if v.calls++; v.calls%selfTestCalls == 1 {
+			v.SelfTest()
+		}
+	}
+	v.verify(v.some)
+	next, failed := 0, false
+	for i := range claims {
+		if !valid[i] {
+			g, lane := &v.groups[next/Lanes], next%Lanes
+			valid[i] = g.passed.has(lane) || g.undecided.has(lane) && claims[i].Valid()
+			failed = failed || !(g.passed | g.undecided).has(lane)
+			claims[i].Hint, next = v.some[next].Hint, next+1
+		}
+	}
+	if stopUnless(next == len(v.some)); failed {
 		baseMultiples().check() // a flipped bit there fails some good signatures, but perhaps not the self-test's
 	}
 }
 
-// verify returns the lanes whose claims are true, and those that it cannot judge.
+// verify notes in each group the lanes whose claims are true, and those that it cannot judge. It returns the first group's.
 func (v *Verifier) verify(claims []Claim) (passed, undecided mask) {
-	sound, odd := v.load(claims)
-
-	// y² = x³ - 3x + b. If that has a root, one is its power (p+1)/4. The inverse of s is its power n-2.
-	q, yy := &v.sum, &v.u
-	mul(&q.x, &q.x, toMontgomery)
-	mul(yy, &q.x, &q.x)
-	sub(yy, yy, three)
-	mul(yy, yy, &q.x)
-	add(yy, yy, curveB)
-	raise(&v.root, &v.inverse, yy, &v.s)
-	q.y, q.z = v.root.raised, *one
-	mul(&v.t, &q.y, &q.y)
-	sound &= v.t.equals(yy)
-	mul(&v.t, &q.y, plainOne)
-
-	mulScalars(&v.e, &v.e, &v.inverse.raised)
-	mulScalars(&v.u, &v.r, &v.inverse.raised)
-	var ofBase, ofKey [Lanes]digits
-	for lane := range Lanes {
-		otherRoot := v.t.get(lane).modulo(prime).odd() != odd.has(lane)
-		ofBase[lane], ofKey[lane] = digitsOf(v.e.get(lane), false), digitsOf(v.u.get(lane), otherRoot)
-	}
-	v.combine(&ofBase, &ofKey)
-	undecided = sound & v.sum.z.equals(zero)
-	return sound &^ undecided & v.matches(), undecided
-}
-
-// load returns the lanes whose numbers are all in range, and those whose key's y is odd.
-func (v *Verifier) load(claims []Claim) (sound, odd mask) {
-	for lane := range Lanes {
-		c := &Claim{}
-		if lane < len(claims) {
-			c = &claims[lane]
+	v.groups = loadAll(v.groups, claims)
+	for i := range v.groups {
+		g := &v.groups[i]
+		mulScalars(&v.t, &g.e, &g.s)
+		mulScalars(&v.u, &g.r, &g.s)
+		var ofBase, ofKey [Lanes]digits
+		for lane := range Lanes {
+			ofBase[lane], ofKey[lane] = digitsOf(v.t.get(lane), false), digitsOf(v.u.get(lane), g.otherRoot.has(lane))
 		}
-		x, r, s := numberOf(c.Key[1:]), numberOf(c.Signature[:32]), numberOf(c.Signature[32:])
-		v.sum.x.set(lane, x)
-		v.r.set(lane, r)
-		v.s.set(lane, s)
-		v.e.set(lane, numberOf(c.Digest[:]))
-		sound |= maskIf(c.Key[0]|1 == 3 && x.below(prime), lane) & maskIf(r.isScalar() && s.isScalar(), lane)
-		odd |= maskIf(c.Key[0] == 3, lane)
+		v.sum = g.key
+		v.combine(&ofBase, &ofKey)
+		g.undecided = g.sound & v.sum.z.equals(zero)
+		g.passed, g.sum = g.sound&^g.undecided&v.matches(&g.r), v.sum
 	}
-	return sound, odd
+	leaveHints(v.groups, claims)
+	used := allLanes >> max(Lanes-len(claims), 0)
+	return v.groups[0].passed & used, v.groups[0].undecided & used
 }
 
 // matches returns the lanes in which the sum's x is r modulo n. It is below p, and so must be r or r+n.
-func (v *Verifier) matches() (lanes mask) {
+func (v *Verifier) matches(r *residue) (lanes mask) {
 	zz := &v.u
-	mul(zz, &v.sum.z, &v.sum.z)
+	square(zz, &v.sum.z)
 	mul(zz, zz, toMontgomery)
 	for _, extra := range [...]number{{}, order} {
 		var possible mask
 		for lane := range Lanes {
-			x := v.r.get(lane).plus(extra)
+			x := r.get(lane).plus(extra)
 			v.t.set(lane, x)
 			possible |= maskIf(x.below(prime), lane)
 		}

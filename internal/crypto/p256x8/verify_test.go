@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -22,6 +23,8 @@ var cases = flag.Int("cases", 2000, "how many signatures TestVerdictsMatchTheLib
 
 func TestTheSameWithoutTheVectorUnit(t *testing.T) { portable.Run(t, "Wycheproof|Fuzz|TheSame") }
 
+func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation") }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -34,7 +37,7 @@ type source struct{ *rand.Rand }
 
 func start(t testing.TB) source {
 	if !Supported() {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
 	n := seed.Next()
 	t.Logf("%s=%d", seed.Variable, n)
@@ -49,16 +52,8 @@ func scalar(a *big.Int) *big.Int   { return new(big.Int).Mod(a, curve.N) }
 func times(a, b *big.Int) *big.Int { return scalar(new(big.Int).Mul(a, b)) }
 func over(a, b *big.Int) *big.Int  { return times(a, new(big.Int).ModInverse(scalar(b), curve.N)) }
 
-func (a number) big() *big.Int {
-	n := new(big.Int)
-	for _, limb := range slices.Backward(a[:]) {
-		n = plus(n.Lsh(n, limbBits), new(big.Int).SetUint64(limb))
-	}
-	return n
-}
-
 func (s source) scalar() *big.Int {
-	return scalar(number{s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64()}.big())
+	return scalar(numberOfWords(s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64()).big())
 }
 
 // awkwardScalar is not zero, but is near zero, or near a power of two or its negative.
@@ -91,7 +86,7 @@ func claimOf(x, y, r, s, e *big.Int) Claim {
 	return claimFrom(slices.Concat([]byte{2 + byte(y.Bit(0))}, bytesOf(x), bytesOf(r), bytesOf(s), bytesOf(e)))
 }
 
-func claimFrom(b []byte) Claim { return Claim{[33]byte(b), [64]byte(b[33:]), [32]byte(b[97:])} }
+func claimFrom(b []byte) Claim { return Claim{[33]byte(b), [64]byte(b[33:]), [32]byte(b[97:]), Hint{}} }
 
 func (c Claim) bytes() []byte { return slices.Concat(c.Key[:], c.Signature[:], c.Digest[:]) }
 
@@ -300,8 +295,8 @@ func TestAKeyOffTheCurveIsRefusedThoughTheSumMatches(t *testing.T) {
 	v.verify(withR(s.scalar()))
 	x := new(big.Int).Exp(v.sum.z.get(0).big(), integer(-2), curve.P)
 	x.Mod(x.Lsh(x.Mul(x, v.sum.x.get(0).big()), numberBits), curve.P)
-	if passed, _ := v.verify(withR(scalar(x))); passed != 0 || !v.matches().has(0) {
-		t.Errorf("the lanes that passed are %08b, and those that match %08b", passed, v.matches())
+	if passed, _ := v.verify(withR(scalar(x))); passed != 0 || !v.matches(&v.groups[0].r).has(0) {
+		t.Errorf("the lanes that passed are %08b, and those that match %08b", passed, v.matches(&v.groups[0].r))
 	}
 }
 
@@ -325,7 +320,7 @@ func TestWycheproofsVectorsInEveryLane(t *testing.T) {
 		key[0] = 2 + key[64]&1
 		for _, test := range group.Tests {
 			if signature := must(hex.DecodeString(test.Sig)); len(signature) == 64 {
-				claims = append(claims, Claim{[33]byte(key), [64]byte(signature), sha256.Sum256(must(hex.DecodeString(test.Msg)))})
+				claims = append(claims, Claim{[33]byte(key), [64]byte(signature), sha256.Sum256(must(hex.DecodeString(test.Msg))), Hint{}})
 				want = append(want, test.Result == "valid")
 			}
 		}
@@ -408,21 +403,29 @@ func TestAFlippedBitInAConstantOrTheTableFailsNoSignature(t *testing.T) {
 // BenchmarkVerify reports the time for each signature. Every key is another.
 func BenchmarkVerify(b *testing.B) {
 	s, v := start(b), &make([]Verifier, 4)[0] // on the heap, which is aligned
-	good, forged, valid := make([]Claim, 512), make([]Claim, 512), make([]bool, Lanes)
+	good, forged, valid := make([]Claim, 512), make([]Claim, 512), make([]bool, 512)
 	for i := range good {
 		good[i] = s.honest()
 		forged[i] = good[i].with(atE, s.scalar())
 	}
 	run := func(name string, claims []Claim, size int) {
 		b.Run(name, func(b *testing.B) {
+			some := make([]Claim, size)
 			for i := 0; i < b.N; i += size {
-				v.Verify(claims[i%len(claims):][:size], valid)
+				copy(some, claims[i%len(claims):]) // or they would have hints
+				v.Verify(some, valid)
 			}
 		})
 	}
 	run("good", good, Lanes)
 	run("forged", forged, Lanes)
 	run("alone", good, 1)
+	run("256", good, 256)
+	hinted := slices.Clone(good)
+	v.Verify(hinted, valid)
+	for _, size := range []int{16, 32, 128, 512} {
+		run(fmt.Sprint("hinted ", size), hinted, size)
+	}
 	b.Run("library", func(b *testing.B) {
 		for i := range b.N {
 			good[i%len(good)].Valid()
