@@ -206,7 +206,7 @@ func TestTrapF5AConditionsAddressPassesAPayersCheck(t *testing.T) {
 
 func TestTrapF11APaymentWeighsWhatItsP256SignaturesCost(t *testing.T) {
 	plain, signed := rules3[0].payment().Encode(), rules3[1].payment().Encode()
-	if money.Weight(plain) != len(plain) || money.Weight(signed) < len(signed)+2048 {
+	if money.Weight(plain) != len(plain) || money.Weight(signed) != len(signed)+256 {
 		t.Errorf("they weigh %d and %d", money.Weight(plain), money.Weight(signed))
 	}
 	if signed[1] = 0; judge(signed) != money.Malformed {

@@ -97,8 +97,8 @@ func (p *Payment) countP256() (n int) {
 	return n
 }
 
-// p256Weight is as many bytes of ordinary payments as take about as long to check as one P-256 signature.
-const p256Weight = 12 * usualBodyBytes
+// p256Weight is as many bytes of ordinary payments as cost the cluster what one P-256 signature adds. See journal/hints.md.
+const p256Weight = usualBodyBytes / 2
 
 // Weight returns what some bytes may cost to check as a payment, without decoding them: their number, and more for each P-256 signature.
 func Weight(raw []byte) int {

@@ -16,7 +16,7 @@ type P256Verifier struct {
 // libraryAcceptsP256 is a variable so that a test can make it disagree.
 var libraryAcceptsP256 = (*P256Claim).Valid
 
-// Verify writes each claim's verdict to the same place in valid.
+// Verify writes each claim's verdict to the same place in valid, and leaves a [Hint] in those that are true if it can.
 func (v *P256Verifier) Verify(claims []P256Claim, valid []bool) {
 	if p256x8.Supported() && !VerifiersDisagreed() {
 		if v.inLanes(claims, valid); !VerifiersDisagreed() {

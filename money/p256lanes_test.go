@@ -28,14 +28,14 @@ func TestAfterADisagreementOnP256TheLibraryJudgesEverySignature(t *testing.T) {
 	defer func(before func(*P256Claim) bool) { libraryAcceptsP256 = before; disagreed.Store(false) }(libraryAcceptsP256)
 	for _, contrary := range []bool{false, true} {
 		if contrary {
-			libraryAcceptsP256 = func(c *P256Claim) bool { return *c != good }
+			libraryAcceptsP256 = func(c *P256Claim) bool { return c.Digest != good.Digest }
 		}
 		for _, claims := range [][]P256Claim{{good, forged, forged}, slices.Repeat([]P256Claim{good}, sampleSignatures)} {
 			disagreed.Store(false)
 			valid := make([]bool, len(claims))
 			new(P256Verifier).Verify(claims, valid)
 			for i := range claims {
-				if valid[i] != (claims[i] == good != contrary) || VerifiersDisagreed() != contrary {
+				if valid[i] != (claims[i].Digest == good.Digest != contrary) || VerifiersDisagreed() != contrary {
 					t.Fatalf("contrary: %t; verdict %d of %d is %t, and the alarm is %t", contrary, i, len(claims), valid[i], VerifiersDisagreed())
 				}
 			}

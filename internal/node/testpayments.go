@@ -52,7 +52,7 @@ func (v *validatorRole) test(ctx context.Context, mostShards int, expiry int64) 
 
 // submitTest runs on the loop. A test payment needs a stamp like any other.
 func (v *validatorRole) submitTest(p checker.TestPayment, reply func(int, protocol.Answer)) {
-	v.Checkers().Stamp([][]byte{p.Raw}, 1, func(stamps []protocol.Stamp) {
+	v.Checkers().Stamp([][]byte{p.Raw}, nil, 1, func(stamps []protocol.Stamp) {
 		if stamps != nil {
 			p.Swap.Stamp = stamps[0]
 		}

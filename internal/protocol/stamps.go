@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -54,6 +55,8 @@ type Check struct {
 	ID        uint64
 	GroupSize int // how many signatures to verify together
 	Payments  [][]byte
+	// Hints are none, or some bytes for each payment that make its signatures quicker to check; see money.Hint.
+	Hints [][]byte
 }
 
 func (*Check) Kind() Kind { return KindCheck }
@@ -62,6 +65,9 @@ func (*Check) Kind() Kind { return KindCheck }
 func (m *Check) Bytes() (n int) {
 	for _, payment := range m.Payments {
 		n += 2 + len(payment)
+	}
+	for _, hints := range m.Hints {
+		n += 2 + len(hints)
 	}
 	return n
 }
@@ -77,6 +83,10 @@ func (m *Check) Code(c *wire.Codec) {
 		c.Require(bytes < MaxCheckBytes)
 		c.Bytes(&m.Payments[i])
 		bytes += len(m.Payments[i])
+	}
+	if c.Since(release.Columns) {
+		wire.Slice(c, &m.Hints, 1, func(hints *[]byte, c *wire.Codec) { c.Bytes(hints) })
+		c.Require(len(m.Hints) == 0 || len(m.Hints) == n)
 	}
 }
 

@@ -52,6 +52,9 @@ func (c *Claim) Valid() bool {
 // maxClaims is how many are taken at a time.
 const maxClaims = 1024
 
+// leastWithAVX2 is the number below which the library is quicker than those lanes.
+const leastWithAVX2 = 4
+
 // A Verifier is the memory in which one goroutine verifies. Its zero value is ready, and no verdict depends on what an earlier call left there.
 type Verifier struct {
 	// These are each a whole number of cache lines, and the allocator aligns the first.
@@ -113,7 +116,10 @@ func (v *Verifier) judgeTheRest(claims []Claim, valid []bool) {
 			v.some = append(v.some, claims[i])
 		}
 	}
-	if len(v.some) == 0 {
+	if len(v.some) == 0 || !hasIFMA && len(v.some) < leastWithAVX2 {
+		for i := range claims {
+			valid[i] = valid[i] || claims[i].Valid()
+		}
 		return
 	}
 	for range slices.Chunk(v.some, Lanes) {

@@ -23,7 +23,7 @@ func (c *cluster) addChecker(name protocol.Node) *node {
 	binary.LittleEndian.PutUint64(config.Key[:], c.Rand.Uint64())
 	v := verify.NewChecker(g.network, g.issuer, g.keys)
 	var n *node
-	config.Verifiers = []checker.Verifier{func(payments [][]byte, _ int) (swaps []protocol.Swap, passed []bool) {
+	config.Verifiers = []checker.Verifier{func(payments, _ [][]byte, _ int) (swaps []protocol.Swap, passed []bool) {
 		for _, raw := range payments {
 			c.checks.of(raw).stamped++
 		}
@@ -53,7 +53,7 @@ func (c *cluster) addWithoutLog(name protocol.Node) *node {
 
 // stamp does what a gateway does between verifying some payments and submitting their swaps, which it changes.
 func stamp(d *dispatch.Dispatcher, payments [][]byte, swaps []protocol.Swap, reply func(int, protocol.Answer), submit func(reply func(int, protocol.Answer))) {
-	d.Checkers().Stamp(payments, 1, func(stamps []protocol.Stamp) {
+	d.Checkers().Stamp(payments, nil, 1, func(stamps []protocol.Stamp) {
 		if slices.Contains(stamps, protocol.Stamp{}) {
 			for i := range swaps {
 				reply(i, protocol.Unstamped)

@@ -28,7 +28,8 @@ const (
 )
 
 // A Verifier returns, for each of some payments, whether it is valid, and the swaps of those that are. It returns no verdicts if it cannot judge them all yet.
-type Verifier func(payments [][]byte, groupSize int) (swaps []protocol.Swap, passed []bool)
+// The hints are those of [protocol.Check].
+type Verifier func(payments, hints [][]byte, groupSize int) (swaps []protocol.Swap, passed []bool)
 
 // A Config says which checker this is.
 type Config struct {
@@ -165,7 +166,7 @@ func (c *Checker) start(from protocol.Node, m *protocol.Check) {
 		run = c.env.Go
 	}
 	run(func() {
-		swaps, passed := w.verify(m.Payments, m.GroupSize)
+		swaps, passed := w.verify(m.Payments, m.Hints, m.GroupSize)
 		seals := w.sealer.SealAll(level, swaps)
 		reply.Seals = reply.Seals[:len(passed)]
 		for i := range reply.Seals {

@@ -41,7 +41,7 @@ func (p clientProcess) Receive(from protocol.Node, frame []byte) error {
 	return p.Client.Receive(from, m.(*protocol.Checked))
 }
 
-func takeAll(payments [][]byte, _ int) ([]protocol.Swap, []bool) {
+func takeAll(payments, _ [][]byte, _ int) ([]protocol.Swap, []bool) {
 	return make([]protocol.Swap, len(payments)), slices.Repeat([]bool{true}, len(payments))
 }
 
@@ -86,7 +86,7 @@ func (r *rig) load(lasts time.Duration) (waits []time.Duration, last protocol.St
 		began := r.Now()
 		asked++
 		r.Host(validator).Do(func() {
-			r.client.Stamp([][]byte{{1}}, 1, func(stamps []protocol.Stamp) {
+			r.client.Stamp([][]byte{{1}}, nil, 1, func(stamps []protocol.Stamp) {
 				if waits, last = append(waits, r.Now()-began), stamps[0]; last == (protocol.Stamp{}) {
 					r.Error("a payment has no stamp")
 				}
@@ -174,7 +174,7 @@ func TestWithNoCheckerEveryRequestHasOneReplyAndNoStamp(t *testing.T) {
 	r.Cut(func(_, to protocol.Node) bool { return to.Role == protocol.Checker })
 	payments, replies := slices.Repeat([][]byte{make([]byte, 300)}, 3000), 0
 	r.Host(validator).Do(func() {
-		r.client.Stamp(payments, 1, func(stamps []protocol.Stamp) {
+		r.client.Stamp(payments, nil, 1, func(stamps []protocol.Stamp) {
 			if replies++; !slices.Equal(stamps, make([]protocol.Stamp, len(payments))) {
 				t.Error("the reply is not all zeros")
 			}
@@ -218,7 +218,7 @@ func TestTrapD2ATestPaymentIsAValidPaymentOnOneWay(t *testing.T) {
 	for _, p := range maker.Make(3, 1<<31) {
 		forged := slices.Clone(p.Raw)
 		forged[len(forged)-40]++
-		swaps, passed := verifier([][]byte{{0}, forged, p.Raw}, 8)
+		swaps, passed := verifier([][]byte{{0}, forged, p.Raw}, nil, 8)
 		if !slices.Equal(passed, []bool{false, false, true}) || verify.Sum(&swaps[0]) != verify.Sum(&p.Swap) {
 			t.Fatalf("a checker passes %v, or derives another swap", passed)
 		}

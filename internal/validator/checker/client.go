@@ -154,7 +154,8 @@ func (c *Client) Answering() []protocol.Node {
 
 // Stamp gets a stamp for each of some payments, and replies once, within a few seconds. A stamp is zero if no checker has answered,
 // and has a zero seal if one has refused. But while the cluster needs no stamps, the reply is nil unless all have come.
-func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.Stamp)) {
+// The hints are those of [protocol.Check].
+func (c *Client) Stamp(payments, hints [][]byte, groupSize int, reply func([]protocol.Stamp)) {
 	if len(c.candidates) == 0 || c.lost && !c.required || len(payments) == 0 {
 		reply(nil)
 		return
@@ -166,7 +167,7 @@ func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.S
 		}
 		c.nextID, whole.left = c.nextID+1, whole.left+1
 		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], madeAt: now, giveUpAt: now + giveUpAfter + 2*c.current.trip}
-		r.frame = c.env.Encode(&protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to]})
+		r.frame = c.env.Encode(&protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to], Hints: hints[min(from, len(hints)):min(to, len(hints))]})
 		c.requests, c.copyDebt = append(c.requests, r), max(c.copyDebt-1, 0)
 		c.ask(now, r, c.current)
 	}

@@ -35,7 +35,7 @@ func TestNoPaymentFailsWhileOneCheckerHasTheCoinKey(t *testing.T) {
 		if c.SetTopology(&later); node == second.At(4) {
 			c.coinKeys = later.CoinKeys
 		} else {
-			c.idle[0].verify = func([][]byte, int) ([]protocol.Swap, []bool) { return nil, nil }
+			c.idle[0].verify = func(_, _ [][]byte, _ int) ([]protocol.Swap, []bool) { return nil, nil }
 		}
 	}
 	r.Run(2 * quietPings)

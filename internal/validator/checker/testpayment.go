@@ -68,7 +68,7 @@ func (m *TestMaker) Make(mostShards int, expiry int64) (payments []TestPayment) 
 			signed := p
 			signed.Sign(key)
 			raw := signed.Encode()
-			if swaps, _ := verifier([][]byte{raw}, 1); len(swaps) == 1 { // an expiry can make it invalid
+			if swaps, _ := verifier([][]byte{raw}, nil, 1); len(swaps) == 1 { // an expiry can make it invalid
 				found[home], payments = true, append(payments, TestPayment{home, shard, raw, swaps[0]})
 			}
 		}

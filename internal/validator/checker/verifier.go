@@ -7,10 +7,12 @@ import (
 
 // VerifierOf returns the verifier that judges payments as a validator does.
 func VerifierOf(v *verify.Checker) Verifier {
-	return func(payments [][]byte, groupSize int) ([]protocol.Swap, []bool) {
+	return func(payments, hints [][]byte, groupSize int) ([]protocol.Swap, []bool) {
 		passed, lacksKey := make([]bool, len(payments)), false
 		v.AddAll(payments, func(i int, r *verify.Reduced) bool {
-			passed[i] = r.Err == nil
+			if passed[i] = r.Err == nil; i < len(hints) {
+				r.Hints = hints[i]
+			}
 			lacksKey = lacksKey || r.LacksKey()
 			return true
 		})

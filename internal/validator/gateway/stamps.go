@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A checker is sent a batch's payments as they are gathered, so it verifies them while the validator does.
+// A checker is sent a batch's payments as they are gathered, as soon as the validator has their hints. It then verifies them while the validator does the rest.
 // Each stamp then goes on the swap that the validator itself has derived, and only if that passed here too.
 
 // maxUnstampedBatches is how many may wait for their stamps. Then the workers wait, and
@@ -44,7 +44,7 @@ func (w *worker) awaitRoom(ctx context.Context) {
 func (w *worker) askForStamps(groupSize, leastBytes int) {
 	if s := &w.stamps; s.bytes >= leastBytes {
 		reply := make(chan []protocol.Stamp, 1)
-		w.config.Core.Stamp(s.unsent, groupSize, func(stamps []protocol.Stamp) { reply <- stamps })
+		w.config.Core.Stamp(s.unsent, w.checker.Hints(len(s.unsent), groupSize), groupSize, func(stamps []protocol.Stamp) { reply <- stamps })
 		*s = stamping{unsent: make([][]byte, 0, len(s.unsent)), asked: append(s.asked, askedStamps{len(s.unsent), reply})}
 		// On one thread, the request would else leave only after the validator's own work.
 		w.config.Core.Flush()

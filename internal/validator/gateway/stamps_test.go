@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/validator/intake"
 )
 
-func (c *fakeCore) Stamp(_ [][]byte, _ int, reply func([]protocol.Stamp)) { reply(nil) }
+func (c *fakeCore) Stamp(_, _ [][]byte, _ int, reply func([]protocol.Stamp)) { reply(nil) }
 
 func (c *fakeCore) Doubt(protocol.Stamp) {}
 
@@ -22,7 +22,7 @@ type stampingCore struct {
 	doubted   []protocol.Stamp
 }
 
-func (c *stampingCore) Stamp(payments [][]byte, _ int, reply func([]protocol.Stamp)) {
+func (c *stampingCore) Stamp(payments, _ [][]byte, _ int, reply func([]protocol.Stamp)) {
 	c.asked, c.replies = append(c.asked, payments), append(c.replies, reply)
 }
 

@@ -17,36 +17,49 @@ type p256Queue struct {
 	sum      guard.Sum // of both
 
 	verifier *money.P256Verifier
-	valid    []bool
+	valid    []bool    // for the claims that have been judged
+	validSum guard.Sum // of that
 }
 
 func (q *p256Queue) add(payment int, r *Reduced) {
 	q.claims = r.Payment.AppendP256Claims(q.claims, r.ID)
 	for i := len(q.payments); i < len(q.claims); i++ {
+		q.claims[i].Hint, r.Hints = money.NextHint(r.Hints)
 		q.payments = append(q.payments, payment)
 		q.sum += q.sumOf(i)
 	}
 }
 
+// sumOf leaves out the hint, which may change.
 func (q *p256Queue) sumOf(i int) guard.Sum {
-	return guard.Items(q.claims[i : i+1]).And(guard.Sum(q.payments[i]))
+	c := &q.claims[i]
+	return guard.Items(c.Key[:]).And(guard.Items(c.Signature[:])).And(guard.Items(c.Digest[:])).And(guard.Sum(q.payments[i]))
+}
+
+// judge gives every claim its verdict and its hint.
+func (q *p256Queue) judge() {
+	judged := len(q.valid)
+	guard.Check(judged == 0 || q.validSum == guard.Items(q.valid))
+	if judged == len(q.claims) {
+		return
+	}
+	if q.verifier == nil {
+		q.verifier = new(money.P256Verifier)
+	}
+	q.valid = slices.Grow(q.valid, len(q.claims)-judged)[:len(q.claims)]
+	q.verifier.Verify(q.claims[judged:], q.valid[judged:])
+	q.validSum = guard.Items(q.valid)
 }
 
 // verify takes back the verdict of each payment that has a bad signature, and empties the queue.
 func (q *p256Queue) verify(good []bool) {
-	if len(q.claims) > 0 {
-		if q.verifier == nil {
-			q.verifier = new(money.P256Verifier)
-		}
-		q.valid = slices.Grow(q.valid[:0], len(q.claims))[:len(q.claims)]
-		q.verifier.Verify(q.claims, q.valid)
-	}
+	q.judge()
 	for i, payment := range q.payments {
 		good[payment] = good[payment] && q.valid[i]
 		q.sum -= q.sumOf(i)
 	}
 	q.sum.Check(0)
-	q.claims, q.payments = q.claims[:0], q.payments[:0]
+	q.claims, q.payments, q.valid = q.claims[:0], q.payments[:0], q.valid[:0]
 }
 
 // lineageIsSigned is for an order whose own signatures are good, so a stranger cannot make it check a long lineage.
