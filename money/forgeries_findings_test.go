@@ -15,9 +15,9 @@ func TestRareForgeriesLeaveOtherSignaturesTheirEquations(t *testing.T) {
 	}
 	l, signature := new(inLanes), GenerateKey().Sign(ID{})
 	for range 10 {
-		l.add(ID{1}, signature)
+		l.add(ID{1}, signature, Hint{})
 		for range 400 {
-			l.add(ID{}, signature)
+			l.add(ID{}, signature, Hint{})
 		}
 		l.verify()
 	}

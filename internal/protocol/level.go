@@ -15,6 +15,8 @@ var laterKinds = [kindCount]struct {
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
+
+	kindCheckWithHints: {release.Columns, KindCheck},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

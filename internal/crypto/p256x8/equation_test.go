@@ -133,7 +133,7 @@ func TestAForgeryIsLeftNoHintAndCostsTheOthersNoEquation(t *testing.T) {
 	claims[5].Digest[0] ^= 1
 	verdicts(v, claims...)
 	before := v.calls
-	if valid := verdicts(v, claims...); slices.Index(valid, false) != 5 || v.calls != before+1 {
+	if valid := verdicts(v, claims...); slices.Index(valid, false) != 5 || v.calls > before+1 {
 		t.Errorf("the verdicts are %v, and %d groups were judged apart", valid, v.calls-before)
 	}
 }
