@@ -1,10 +1,8 @@
 package p256x8
 
 import (
-	"crypto/ecdh"
 	"crypto/rand"
 	"encoding/binary"
-	"math/big"
 
 	"kestrel.example/kestrel/internal/crypto/pippenger"
 )
@@ -36,11 +34,8 @@ type equation struct {
 
 func newEquation() *equation {
 	e := &equation{zeros: map[*pippenger.Layout]*point{}}
-	for _, p := range []*point{&e.runningStart, &e.totalStart} {
-		key, _ := ecdh.P256().GenerateKey(rand.Reader) // the system's reader does not fail
-		xy := key.PublicKey().Bytes()[1:]
-		*p = point{*coordinate(new(big.Int).SetBytes(xy[:32])), *coordinate(new(big.Int).SetBytes(xy[32:])), *one}
-	}
+	e.runningStart.setRows(new(inEveryLane(&baseMultiples().start)))
+	e.totalStart.setRows(new(inEveryLane(&baseMultiples().end)))
 	return e
 }
 
@@ -156,6 +151,5 @@ func (e *equation) ShiftIn(bits uint, word, lane int) {
 	for range bits {
 		double(&e.total)
 	}
-	r := &e.windows[word][lane]
-	addRows(&e.total, &[Lanes]*row{r, r, r, r, r, r, r, r}, 0)
+	addRows(&e.total, new(inEveryLane(&e.windows[word][lane])), 0)
 }

@@ -1,6 +1,11 @@
 package p256x8
 
-import "sync"
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"math/big"
+	"sync"
+)
 
 // A point is a point of the curve in each lane, whose coordinates are x/z² and y/z³.
 type point struct{ x, y, z residue }
@@ -45,19 +50,16 @@ func (d *digits) at(place, bits uint) (index uint64, negative bool) {
 // combine replaces v.sum, which is the key, with the sum of a multiple of the base point and one of the key.
 func (v *Verifier) combine(ofBase, ofKey *[Lanes]digits) {
 	v.sum.tabulate(v.multiples[:])
-	base := &baseMultiples().rows
-	var rows [Lanes]*row
+	table := baseMultiples()
+	base, rows := &table.rows, inEveryLane(&table.start)
+	v.sum.setRows(&rows)
 	for place := uint(numberBits - keyBits); ; place -= keyBits {
 		var negate mask
 		for lane := range rows {
 			index, negative := ofKey[lane].at(place, keyBits)
 			rows[lane], negate = &v.multiples[index][lane], negate|maskIf(negative, lane)
 		}
-		if place == numberBits-keyBits {
-			v.sum.setRows(&rows, negate)
-		} else {
-			addRows(&v.sum, &rows, negate)
-		}
+		addRows(&v.sum, &rows, negate)
 		if negate = 0; place%baseBits == 0 {
 			for lane := range rows {
 				index, negative := ofBase[lane].at(place, baseBits)
@@ -66,6 +68,7 @@ func (v *Verifier) combine(ofBase, ofKey *[Lanes]digits) {
 			addAffineRows(&v.sum, &rows, negate)
 		}
 		if place == 0 {
+			addAffineRows(&v.sum, new(inEveryLane(&table.end)), allLanes)
 			return
 		}
 		for range keyBits {
@@ -86,18 +89,16 @@ func (p *point) equals(q *point) mask {
 	return x[0].equals(&x[1]) & y[0].equals(&y[1]) &^ p.z.equals(zero) &^ q.z.equals(zero)
 }
 
-// setRows sets each lane of p to a row, or to its negative.
-func (p *point) setRows(rows *[Lanes]*row, negate mask) {
+// setRows sets each lane of p to a row.
+func (p *point) setRows(rows *[Lanes]*row) {
 	for lane, r := range rows {
-		y := number(r[5:])
-		if negate.has(lane) {
-			y, _ = prime.minus(y.modulo(prime))
-		}
 		p.x.set(lane, number(r[:]))
-		p.y.set(lane, y)
+		p.y.set(lane, number(r[5:]))
 		p.z.set(lane, number(r[10:]))
 	}
 }
+
+func inEveryLane(r *row) [Lanes]*row { return [Lanes]*row{r, r, r, r, r, r, r, r} }
 
 // tabulate sets row j of each lane to 2j+1 times p. It spoils p.
 func (p *point) tabulate(table [][Lanes]row) {
@@ -119,26 +120,42 @@ func rowsOf(lanes *[Lanes]row) (rows [Lanes]*row) {
 	return rows
 }
 
-// A baseTable holds G, 3G, 5G and so on, each with a z of 1.
+// A baseTable holds points whose z is 1.
 type baseTable struct {
-	rows [1 << (baseBits - 1)]row
-	sum  uint32
+	rows [1 << (baseBits - 1)]row // G, 3G, 5G and so on
+	// Every sum begins at start, which no signer knows, so none can bring about an exception on the way. The doublings make it end.
+	start, end row
+	sum        uint32
 }
 
 var baseMultiples = sync.OnceValue(func() *baseTable {
+	start, _ := ecdh.P256().GenerateKey(rand.Reader) // the system's reader does not fail
+	return newBaseTable(start.PublicKey())
+})
+
+func newBaseTable(start *ecdh.PublicKey) *baseTable {
 	table, g := new(baseTable), point{*coordinate(curve.Gx), *coordinate(curve.Gy), *one}
 	lanes := make([][Lanes]row, len(table.rows))
 	g.tabulate(lanes)
-	groups := make([]group, len(lanes))
+	groups, to := make([]group, len(lanes)), []*row{}
 	for j := range lanes {
-		groups[j].sum.setRows(new(rowsOf(&lanes[j])), 0)
+		groups[j].sum.setRows(new(rowsOf(&lanes[j])))
+		to = append(to, &table.rows[j])
 	}
+	xy := start.Bytes()[1:]
+	begin := point{*coordinate(new(big.Int).SetBytes(xy[:32])), *coordinate(new(big.Int).SetBytes(xy[32:])), *one}
+	end := begin
+	for range numberBits - keyBits {
+		double(&end)
+	}
+	groups, to = append(groups, group{sum: begin}, group{sum: end}), append(to, &table.start, &table.end)
 	divide(groups)
-	for j := range lanes {
-		saveRows(&groups[j].sum, new(rowsOf(&lanes[j])))
-		table.rows[j] = lanes[j][0]
-		stopUnless(table.rows[j] == lanes[j][Lanes-1])
+	for j := range groups {
+		var saved [Lanes]row
+		saveRows(&groups[j].sum, new(rowsOf(&saved)))
+		*to[j] = saved[0]
+		stopUnless(saved[0] == saved[Lanes-1])
 	}
 	table.sum = table.freshSum()
 	return table
-})
+}

@@ -50,7 +50,7 @@ func knownClaims(good mask) []Claim {
 }
 
 func (t *baseTable) freshSum() uint32 {
-	return crc32.ChecksumIEEE(unsafe.Slice((*byte)(unsafe.Pointer(&t.rows)), unsafe.Sizeof(t.rows)))
+	return crc32.ChecksumIEEE(unsafe.Slice((*byte)(unsafe.Pointer(t)), unsafe.Offsetof(t.sum)))
 }
 
 func (t *baseTable) check() { stopUnless(t.sum == t.freshSum()) }

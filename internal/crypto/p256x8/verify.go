@@ -6,7 +6,7 @@
 //
 // The lanes' formulas are right for all finite points, except when they add two that have the same x. That makes Z zero,
 // and no later step makes it anything else. So a lane whose last Z is not zero has met no exception, and any
-// other is left to the library. An honest signer all but never causes that, but a dishonest one always can.
+// other is left to the library. Sums begin at a random point, so a signer can cause that only with a bad signature.
 //
 // Claims that come with hints take a fifth of the time, since one equation then checks them all.
 //

@@ -2,6 +2,7 @@ package p256x8
 
 import (
 	"compress/gzip"
+	"crypto/ecdh"
 	"crypto/elliptic"
 	"crypto/sha256"
 	"encoding/hex"
@@ -239,14 +240,17 @@ func (d digits) value(from, to int) *big.Int {
 	return minus(plus(bits, bits), minus(power(to-from), integer(1)))
 }
 
-// For each addition in turn, a key is chosen that makes the two points equal in one lane, and opposite in the next.
+// For each addition in turn, and with the sums' beginning known, a key is chosen that makes the two points equal in one lane, and opposite in the next.
 func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 	s, v := start(t), new(Verifier)
-	handedOver := 0
-	for place := 0; place < numberBits-keyBits; place += keyBits {
+	handedOver, beginning, unknown := 0, s.scalar(), baseMultiples
+	known := newBaseTable(must(ecdh.P256().NewPrivateKey(bytesOf(beginning))).PublicKey())
+	defer func() { baseMultiples = unknown }()
+	for place := 0; place < numberBits; place += keyBits {
 		for _, bits := range []int{keyBits, baseBits} {
-			baseFrom := (place/baseBits + 1) * baseBits
-			if place%bits != 0 || bits == keyBits && baseFrom == numberBits { // until G has been added, no key makes an exception
+			baseMultiples = func() *baseTable { return known }
+			baseFrom := min((place/baseBits+1)*baseBits, numberBits)
+			if place%bits != 0 {
 				continue
 			}
 			// Before the addition the sum is gG + qQ, and then it gains dG or dQ.
@@ -255,6 +259,7 @@ func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 			var claims []Claim
 			for lane, sign := range []*big.Int{integer(-1), integer(1)} {
 				g, q := times(ofBase.value(baseFrom, numberBits), power(baseFrom-place)), ofKey.value(place, numberBits)
+				g = plus(g, times(beginning, power(numberBits-keyBits-place)))
 				if d := ofKey.value(place, place+bits); bits == keyBits {
 					q = plus(minus(q, d), times(sign, d))
 				} else {
@@ -270,17 +275,34 @@ func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 			if v.combine(&[Lanes]digits{ofBase, ofBase}, &[Lanes]digits{ofKey, ofKey}); v.sum.z.equals(zero)&3 != 3 {
 				t.Fatalf("an exception at the digit of %d bits at %d went unnoticed", bits, place)
 			}
-			if got := verdicts(v, claims...); !got[0] || got[1] != (place > 0 || bits == keyBits) {
+			if got := verdicts(v, claims...); !got[0] || !got[1] {
 				t.Fatalf("%x: the verdicts are %v", claims, got)
 			}
 			if _, undecided := v.verify(claims); undecided == 3 {
 				handedOver++
+			}
+			baseMultiples = unknown
+			if passed, _ := v.verify(claims); passed != 3 {
+				t.Fatalf("%x: a signer who does not know where sums begin has brought about an exception", claims)
 			}
 		}
 	}
 	// The lanes may come to a scalar that is n more, and so to other digits.
 	if t.Logf("%d pairs were left to the library", handedOver); handedOver < 60 {
 		t.Fail()
+	}
+}
+
+// Nonces this small made the last addition an exception, when sums began at no random point. Each such signature cost the library's time.
+func TestNoGoodSignatureIsLeftToTheLibrary(t *testing.T) {
+	s, v := start(t), new(Verifier)
+	for range 20 {
+		a, b := s.scalar(), s.scalar()
+		last := digitsOf(numberOf(bytesOf(a)), false).value(0, baseBits)
+		claim := withScalars(over(minus(plus(last, last), a), b), a, b)
+		if passed, _ := v.verify([]Claim{claim}); passed != 1 {
+			t.Fatalf("%x did not pass in the lanes", claim)
+		}
 	}
 }
 
@@ -386,7 +408,7 @@ func TestArithmeticAtTheExtremes(t *testing.T) {
 
 func TestAFlippedBitInAConstantOrTheTableFailsNoSignature(t *testing.T) {
 	s := start(t)
-	for i, limb := range []*uint64{&baseMultiples().rows[77][3], &curveB[2][0], &toMontgomery[1][Lanes-1]} {
+	for i, limb := range []*uint64{&baseMultiples().rows[77][3], &baseMultiples().start[1], &baseMultiples().end[6], &curveB[2][0], &toMontgomery[1][Lanes-1]} {
 		func() {
 			*limb ^= 1
 			defer func() {
