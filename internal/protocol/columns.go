@@ -3,49 +3,62 @@ package protocol
 import (
 	"math"
 	"slices"
-	"unsafe"
 
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
-// This file has [Orders] in the form in which a shard carries them out, which needs no object for each
-// payment. The bytes are those of [Orders]: they list each share's hashes in turn, and are converted as they are read.
+// This file has the lists in [Orders]. None has an object for each payment, and a decoded [Prepare] aliases the hashes in its frame or log entry.
 
-// Work is [Orders] with each Prepare as columns, and each Resolve as runs.
-type Work struct {
-	Serial   uint64
-	Audit    Marker
-	Horizon  Horizon
-	Resolves []Runs
-	Prepares []Columns
-}
-
-// Columns is a [Prepare] with the inputs of all its shares in one list, and their outputs in another.
-type Columns struct {
+// Prepare asks a shard to vote on its share of each attempt of a batch that
+// touches it. Whoever sends it, and however often, it has the same shares, or none.
+//
+// Without shares it is an inquiry, from a successor that does not know the hashes. The
+// shard repeats its votes, or if it has none, promises never to vote; see [Receipt].
+type Prepare struct {
 	Batch           BatchID
-	Inputs, Outputs []Hash
-	Ends            []End // one for each share
-	Ranks           []Rank
+	Inputs, Outputs []Hash // the two columns: those of all the shares, end to end
+	Ends            []End  // one for each share
+	Ranks           []Rank // of the first shares, which are the retries
 }
 
 // An End says how many hashes of each column belong to the shares up to some share.
 type End struct{ Inputs, Outputs uint32 }
 
-// Runs is a [Resolve] in which neighbours that end alike are named together.
-type Runs struct {
-	Batch BatchID
-	Runs  []Run
+// NewPrepare returns a Prepare with copies of some shares.
+func NewPrepare(batch BatchID, shares []Share, ranks ...Rank) Prepare {
+	p := Prepare{Batch: batch, Ends: slices.Grow([]End(nil), len(shares)), Ranks: ranks}
+	for _, share := range shares {
+		p.Add(share)
+	}
+	return p
 }
 
-// A Run is the same [Resolution] for the shares from one up to another.
-type Run struct {
-	From, To uint32
-	Keep     bool
-	Number   uint64
+// Add appends a share.
+func (p *Prepare) Add(share Share) {
+	p.Inputs, p.Outputs = append(p.Inputs, share.Inputs...), append(p.Outputs, share.Outputs...)
+	p.EndShare()
 }
+
+// EndShare makes a share of the hashes that have been appended to the columns since the last one.
+func (p *Prepare) EndShare() {
+	p.Ends = append(p.Ends, End{uint32(len(p.Inputs)), uint32(len(p.Outputs))})
+}
+
+// Extend appends the shares of q from one up to another.
+func (p *Prepare) Extend(q *Prepare, from, to int) {
+	ours, theirs, span := p.Start(p.Len()), q.Start(from), q.Span(from, to)
+	p.Inputs, p.Outputs, p.Ends = append(p.Inputs, span.Inputs...), append(p.Outputs, span.Outputs...), slices.Grow(p.Ends, to-from)
+	for _, end := range q.Ends[from:to] {
+		p.Ends = append(p.Ends, End{end.Inputs - theirs.Inputs + ours.Inputs, end.Outputs - theirs.Outputs + ours.Outputs})
+	}
+}
+
+// Len returns the number of shares.
+func (p *Prepare) Len() int { return len(p.Ends) }
 
 // Start returns the end of the shares before the ith.
-func (p *Columns) Start(i int) End {
+func (p *Prepare) Start(i int) End {
 	if i == 0 {
 		return End{}
 	}
@@ -53,27 +66,39 @@ func (p *Columns) Start(i int) End {
 }
 
 // Span returns the hashes of the shares from one up to another, as if they were one share.
-func (p *Columns) Span(from, to int) Share {
+func (p *Prepare) Span(from, to int) Share {
 	start, end := p.Start(from), p.Start(to)
 	return Share{p.Inputs[start.Inputs:end.Inputs:end.Inputs], p.Outputs[start.Outputs:end.Outputs:end.Outputs]}
 }
 
 // Share returns share i.
-func (p *Columns) Share(i int) Share { return p.Span(i, i+1) }
+func (p *Prepare) Share(i int) Share { return p.Span(i, i+1) }
+
+// Shares lists the shares, which alias the columns.
+func (p *Prepare) Shares() []Share {
+	shares := slices.Grow([]Share(nil), p.Len())
+	for i := range p.Ends {
+		shares = append(shares, p.Share(i))
+	}
+	return shares
+}
 
 // Rank returns the rank of share i. A first attempt comes after every retry.
-func (p *Columns) Rank(i int) Rank {
+func (p *Prepare) Rank(i int) Rank {
 	if i < len(p.Ranks) {
 		return p.Ranks[i]
 	}
 	return Rank{Period: math.MaxUint64}
 }
 
-// NeedsResolve is [Prepare.NeedsResolve].
-func (p *Columns) NeedsResolve(i int, vote Vote) bool { return needsResolve(vote, i < len(p.Ranks)) }
+// NeedsResolve reports whether a shard keeps share i after voting on it: it has
+// the share's hashes locked, or may have them reserved.
+func (p *Prepare) NeedsResolve(i int, vote Vote) bool {
+	return vote == Yes || vote == Busy && i < len(p.Ranks)
+}
 
 // HasEmptyShare reports whether some share has no hashes.
-func (p *Columns) HasEmptyShare() bool {
+func (p *Prepare) HasEmptyShare() bool {
 	last, smallest := uint32(0), uint32(1)
 	for _, end := range p.Ends {
 		last, smallest = end.Inputs+end.Outputs, min(smallest, end.Inputs+end.Outputs-last)
@@ -81,119 +106,125 @@ func (p *Columns) HasEmptyShare() bool {
 	return smallest == 0
 }
 
-// Bytes is [Orders.Bytes].
-func (m *Work) Bytes() int {
-	n := ordersBytes + len(m.Horizon.Open) + listBytes*(len(m.Resolves)+len(m.Prepares))
-	for _, resolve := range m.Resolves {
-		n += ResolutionBytes * resolve.resolutions()
-	}
-	for _, p := range m.Prepares {
-		n += RankBytes*len(p.Ranks) + shareBytes*len(p.Ends) + HashBytes*(len(p.Inputs)+len(p.Outputs))
-	}
-	return n
+// Bytes is about the size of the encoding of p.
+func (p *Prepare) Bytes() int {
+	return listBytes + RankBytes*len(p.Ranks) + shareBytes*len(p.Ends) + HashBytes*(len(p.Inputs)+len(p.Outputs))
 }
 
-func (m *Runs) resolutions() (n int) {
+// Code writes or reads p.
+func (p *Prepare) Code(c *wire.Codec) {
+	if !c.Since(release.Columns) {
+		p.CodeRows(c, nil)
+		return
+	}
+	p.Batch.Code(c)
+	var total End
+	if ends := wire.Length(c, &p.Ends, 1); c.Reading() {
+		c.Require(len(ends) <= MaxBatchAttempts)
+		total = readSizes(c, ends)
+	} else {
+		total = writeSizes(c, ends)
+	}
+	codeHashes(c, &p.Inputs, int(total.Inputs))
+	codeHashes(c, &p.Outputs, int(total.Outputs))
+	p.codeRanks(c)
+}
+
+func (p *Prepare) codeRanks(c *wire.Codec) {
+	wire.Slice(c, &p.Ranks, 2, (*Rank).Code)
+	c.Require(len(p.Ranks) <= len(p.Ends) && len(p.Ends) <= MaxBatchAttempts)
+}
+
+// Each share has a size byte, whose halves count its inputs and outputs. If they do not fit,
+// the byte is largeShare, and the two counts come after all the size bytes.
+const largeShare = 0xff
+
+func writeSizes(c *wire.Codec, ends []End) (total End) {
+	var large []End
+	sizes := make([]byte, len(ends))
+	for i, end := range ends {
+		size := End{end.Inputs - total.Inputs, end.Outputs - total.Outputs}
+		if sizes[i], total = byte(size.Inputs<<4|size.Outputs), end; size.Inputs|size.Outputs > 0xf || sizes[i] == largeShare {
+			sizes[i], large = largeShare, append(large, size)
+		}
+	}
+	c.Fixed(sizes)
+	for i := range large {
+		large[i].codeSize(c)
+	}
+	return total
+}
+
+func readSizes(c *wire.Codec, ends []End) (total End) {
+	for i, b := range c.Take(len(ends)) {
+		size := End{uint32(b >> 4), uint32(b & 0xf)}
+		if b == largeShare {
+			size.codeSize(c)
+		}
+		total = End{total.Inputs + size.Inputs, total.Outputs + size.Outputs}
+		ends[i] = total
+	}
+	return total
+}
+
+func (size *End) codeSize(c *wire.Codec) {
+	wire.UpTo(c, &size.Inputs, MaxHashes)
+	wire.UpTo(c, &size.Outputs, MaxHashes)
+}
+
+// Resolve ends some of the shares that a shard has kept; see [Prepare.NeedsResolve]. The shard passes over any others that it names.
+// It names at most [MaxBatchAttempts] shares, counting repeats.
+type Resolve struct {
+	Batch BatchID
+	Runs  []Run
+}
+
+// A Run frees the hashes of the shares from one up to another, and says whether their swaps stand.
+type Run struct {
+	From, To uint32 // places in the Prepare
+	Keep     bool   // the attempts are confirmed; otherwise the shard undoes the swaps or cancels the reservations
+	Number   uint64 // if kept: the largest audit number among each attempt's votes
+}
+
+// ResolutionBytes is what each share that a [Resolve] names counts for. That is about its size if it is unlike its neighbours.
+const ResolutionBytes = 5
+
+// Add appends a run, or lengthens the last one if the two are alike and adjacent.
+func (m *Resolve) Add(run Run) {
+	if n := len(m.Runs); n > 0 && m.Runs[n-1] == (Run{m.Runs[n-1].From, run.From, run.Keep, run.Number}) {
+		m.Runs[n-1].To = run.To
+	} else if run.From < run.To {
+		m.Runs = append(m.Runs, run)
+	}
+}
+
+// Shares returns how many shares the runs name.
+func (m *Resolve) Shares() (n int) {
 	for _, run := range m.Runs {
 		n += int(run.To - run.From)
 	}
 	return n
 }
 
-// Read reads what [Orders.Code] wrote, and refuses what that would.
-func (m *Work) Read(c *wire.Codec) {
-	codeOrdersHead(c, &m.Serial, &m.Audit, &m.Horizon)
-	resolutions := 0
-	wire.Slice(c, &m.Resolves, 3, func(resolve *Runs, c *wire.Codec) {
-		resolve.read(c)
-		resolutions += resolve.resolutions()
-		c.Require(resolutions*ResolutionBytes <= MaxOrdersBytes)
-	})
-	wire.Slice(c, &m.Prepares, 3, (*Columns).Read)
+// Bytes is the most that the encoding of m should take.
+func (m *Resolve) Bytes() int { return listBytes + ResolutionBytes*m.Shares() }
+
+func (m *Resolve) code(c *wire.Codec) {
+	if m.Batch.Code(c); !c.Since(release.Columns) {
+		m.codeRows(c)
+		return
+	}
+	wire.Slice(c, &m.Runs, 4, (*Run).code)
+	c.Require(m.Shares() <= MaxBatchAttempts)
 }
 
-func (m *Runs) read(c *wire.Codec) {
-	m.Batch.Code(c)
-	for shares := range c.Groups(MaxBatchAttempts) {
-		run := Run{From: shares[0], To: shares[0]}
-		c.Bools(&run.Keep)
-		wire.Number(c, &run.Number)
-		for _, share := range shares {
-			if share != run.To {
-				m.Runs, run.From = append(m.Runs, run), share
-			}
-			run.To = share + 1
-		}
-		m.Runs = append(m.Runs, run)
+// code refuses what rows could not say, since a shard may have to log at an earlier level than it was told at.
+func (r *Run) code(c *wire.Codec) {
+	shares := r.To - r.From
+	wire.UpTo(c, &r.From, MaxBatchAttempts)
+	if wire.UpTo(c, &shares, MaxBatchAttempts+1-r.From); c.Reading() {
+		r.To = r.From + shares
 	}
-}
-
-// Write writes what [Prepare.Code] would, with no hashes for the shares that are not wanted.
-func (p *Columns) Write(c *wire.Codec, wanted []bool) {
-	p.Batch.Code(c)
-	wire.Length(c, &p.Ends, 1)
-	for i := range p.Ends {
-		var share Share
-		if wanted[i] {
-			share = p.Share(i)
-		}
-		share.Code(c)
-	}
-	wire.Slice(c, &p.Ranks, 2, (*Rank).Code)
-}
-
-// Read reads what [Prepare.Code] wrote. The columns are copies.
-func (p *Columns) Read(c *wire.Codec) {
-	p.Batch.Code(c)
-	ends := wire.Length(c, &p.Ends, 1)
-	data, offsets := c.Unread(), make([]uint32, len(ends))
-	if c.Require(len(ends) <= MaxBatchAttempts); readEnds(c, ends, offsets) {
-		p.copyHashes(data, offsets)
-	}
-	wire.Slice(c, &p.Ranks, 2, (*Rank).Code)
-	c.Require(len(p.Ranks) <= len(p.Ends))
-}
-
-// readEnds passes over some shares, and sets where each one's hashes begin in what was unread. It reports whether there were any hashes.
-func readEnds(c *wire.Codec, ends []End, offsets []uint32) bool {
-	var end End
-	data, at := c.Unread(), 0
-	for i := range ends {
-		ins, outs, small := smallShareAt(data, at)
-		if small {
-			at += 1 + (ins+outs)*HashBytes
-		} else {
-			var share Share
-			c.Take(at - (len(data) - len(c.Unread())))
-			share.Code(c)
-			ins, outs, at = len(share.Inputs), len(share.Outputs), len(data)-len(c.Unread())
-		}
-		end = End{end.Inputs + uint32(ins), end.Outputs + uint32(outs)}
-		ends[i], offsets[i] = end, uint32(at-(ins+outs)*HashBytes)
-	}
-	c.Take(at - (len(data) - len(c.Unread())))
-	return end != End{}
-}
-
-// usualHashes is how many inputs, and how many outputs, are copied for a share whatever it has. A loop of the right length would be mispredicted.
-const usualHashes = 2
-
-func (p *Columns) copyHashes(data []byte, offsets []uint32) {
-	type usual = [usualHashes * HashBytes]byte
-	var start End
-	total := p.Start(len(p.Ends))
-	inputs, outputs := make([]Hash, total.Inputs+usualHashes), make([]Hash, total.Outputs+usualHashes)
-	for i, end := range p.Ends {
-		from, ins, outs := data[offsets[i]:], end.Inputs-start.Inputs, end.Outputs-start.Outputs
-		if max(ins, outs) <= usualHashes && len(from) >= 2*len(usual{}) {
-			first, second := usual(from), usual(from[int(ins)*HashBytes:])
-			*(*usual)(unsafe.Pointer(&inputs[start.Inputs])), *(*usual)(unsafe.Pointer(&outputs[start.Outputs])) = first, second
-		} else if ins+outs > 0 {
-			both := unsafe.Slice((*Hash)(from), ins+outs)
-			copy(inputs[start.Inputs:], both[:ins])
-			copy(outputs[start.Outputs:], both[ins:])
-		}
-		start = end
-	}
-	p.Inputs, p.Outputs = slices.Clip(inputs[:total.Inputs]), slices.Clip(outputs[:total.Outputs])
+	c.Bools(&r.Keep)
+	wire.Number(c, &r.Number)
 }

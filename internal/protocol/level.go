@@ -15,6 +15,9 @@ var laterKinds = [kindCount]struct {
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
+
+	kindOrdersInColumns: {release.Columns, KindOrders},
+	kindVotesInBitmaps:  {release.Columns, KindVotes},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

@@ -11,7 +11,7 @@ func TestOneCoordinatorsBacklogDoesNotShutOutAnother(t *testing.T) {
 	s.Lead(1)
 	takes := func(group uint16, sequence uint64) bool {
 		before, share := len(s.leader.entry.orders), protocol.Share{Inputs: make([]protocol.Hash, 40)}
-		prepare := protocol.Prepare{Batch: protocol.BatchID{Term: 1, Sequence: sequence}, Shares: []protocol.Share{share}}
+		prepare := protocol.NewPrepare(protocol.BatchID{Term: 1, Sequence: sequence}, []protocol.Share{share})
 		if err := s.Receive(0, protocol.Node{Role: protocol.Coordinator, Group: group}, &protocol.Orders{Prepares: []protocol.Prepare{prepare}}); err != nil {
 			t.Fatal(err)
 		}

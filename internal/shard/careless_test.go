@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -25,15 +26,16 @@ func carelessOrders(r *rand.Rand, n uint64, coin func(odd uint64) protocol.Hash)
 		prepare := protocol.Prepare{Batch: recent(r.Uint64N(2))}
 		for range r.IntN(200) {
 			if share := (protocol.Share{Inputs: some(0), Outputs: some(1)}); share.Len() > 0 { // or the entry would be refused
-				prepare.Shares = append(prepare.Shares, share)
+				prepare.Add(share)
 			}
 		}
-		for range r.IntN(2) * len(prepare.Shares) {
+		for range r.IntN(2) * prepare.Len() {
 			prepare.Ranks = append(prepare.Ranks, protocol.Rank{Tiebreak: r.Uint64N(8)})
 		}
 		resolve := protocol.Resolve{Batch: recent(r.Uint64N(4))}
 		for i := range r.Uint32N(300) {
-			resolve.Resolutions = append(resolve.Resolutions, protocol.Resolution{Share: i + r.Uint32N(10)/9*r.Uint32N(9), Keep: r.IntN(4) > 0, Number: (n + r.Uint64N(2)) / 7})
+			share := i + r.Uint32N(10)/9*r.Uint32N(9)
+			resolve.Add(protocol.Run{From: share, To: share + 1, Keep: r.IntN(4) > 0, Number: (n + r.Uint64N(2)) / 7})
 		}
 		orders.Prepares, orders.Resolves = append(orders.Prepares, prepare), append(orders.Resolves, resolve)
 	}
@@ -56,9 +58,9 @@ func TestCarelessOrdersGiveWhatTheFirstReleaseGave(t *testing.T) {
 		}
 		for n := range uint64(30) {
 			s.ranges.open[0] = n%10 < 7
-			receipts := s.carryOut(s.group(0), workOf(carelessOrders(r, n+1, func(odd uint64) protocol.Hash { return numbered(2*r.Uint64N(coins) + odd) })))
+			receipts := s.carryOut(s.group(0), loggedAt(release.Level(n)%(release.Newest+1), carelessOrders(r, n+1, func(odd uint64) protocol.Hash { return numbered(2*r.Uint64N(coins) + odd) })))
 			for _, receipt := range receipts {
-				fmt.Fprintf(results, "%t %t %d %d %d", receipt.Closed, receipt.Never, receipt.Holding, receipt.Number, receipt.Votes)
+				fmt.Fprintf(results, "%t %t %d %d %d", receipt.Closed, receipt.Never, receipt.Holding, receipt.Number, receipt.Votes.Votes())
 			}
 			fmt.Fprint(results, s.Digest(), s.out.Wrong, len(s.forwards))
 			for part := 0; s.view != nil && part < len(s.view.undo); part++ {

@@ -23,29 +23,28 @@ type plainShard struct {
 }
 
 type plainBatch struct {
-	protocol.Prepare // a share is emptied once it needs no Resolve
-	votes            []protocol.Vote
-	number           uint64
+	protocol.Prepare
+	shares []protocol.Share // a share is emptied once it needs no Resolve
+	votes  []protocol.Vote
+	number uint64
 }
 
 func (p *plainShard) prepare(m protocol.Prepare) []protocol.Vote {
 	b := &plainBatch{Prepare: m, number: p.number}
-	b.Shares, p.batches[m.Batch] = slices.Clone(m.Shares), b
-	for i, share := range b.Shares {
-		vote, barred := p.vote(share, b.rank(i))
+	b.shares, p.batches[m.Batch] = m.Shares(), b
+	for i, share := range b.shares {
+		vote, barred := p.vote(share, b.Rank(i))
 		if b.votes = append(b.votes, vote); vote == protocol.Yes {
 			p.swap(share.Inputs, share.Outputs, true)
 			p.leaveOut(share.Inputs, share.Outputs)
 		} else if !b.NeedsResolve(i, vote) {
-			b.Shares[i] = protocol.Share{}
+			b.shares[i] = protocol.Share{}
 		} else if !barred {
-			p.reserved.add(share, b.rank(i))
+			p.reserved.add(share, b.Rank(i))
 		}
 	}
 	return b.votes
 }
-
-func (b *plainBatch) rank(i int) protocol.Rank { return (&protocol.Columns{Ranks: b.Ranks}).Rank(i) }
 
 func (p *plainShard) vote(share protocol.Share, rank protocol.Rank) (vote protocol.Vote, barred bool) {
 	barred = p.reserved.bar(share, rank)
@@ -79,15 +78,15 @@ func (p *plainShard) leaveOut(removed, added []protocol.Hash) {
 	}
 }
 
-func (p *plainShard) resolve(m protocol.Resolve) {
-	b := p.batches[m.Batch]
-	for _, r := range m.Resolutions {
-		if int(r.Share) >= len(b.Shares) || b.Shares[r.Share].Len() == 0 {
+func (p *plainShard) resolve(batch protocol.BatchID, singles []protocol.Run) {
+	b := p.batches[batch]
+	for _, r := range singles {
+		if int(r.From) >= len(b.shares) || b.shares[r.From].Len() == 0 {
 			continue
 		}
-		switch share := b.Shares[r.Share]; {
-		case b.votes[r.Share] != protocol.Yes:
-			p.reserved.cancel(share, b.rank(int(r.Share)))
+		switch share := b.shares[r.From]; {
+		case b.votes[r.From] != protocol.Yes:
+			p.reserved.cancel(share, b.Rank(int(r.From)))
 		case !r.Keep:
 			if p.swap(share.Outputs, share.Inputs, false); b.number >= p.number {
 				p.leaveOut(share.Outputs, share.Inputs)
@@ -100,7 +99,7 @@ func (p *plainShard) resolve(m protocol.Resolve) {
 				p.leaveOut(share.Inputs, share.Outputs)
 			}
 		}
-		b.Shares[r.Share] = protocol.Share{}
+		b.shares[r.From] = protocol.Share{}
 	}
 }
 
@@ -162,25 +161,28 @@ func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 			prepare := protocol.Prepare{Batch: protocol.BatchID{Term: 1, Sequence: n}}
 			for range 1 + r.IntN(300) {
 				if share := (protocol.Share{Inputs: some(0), Outputs: some(1)}); share.Len() > 0 {
-					prepare.Shares = append(prepare.Shares, share)
+					prepare.Add(share)
 				}
 			}
-			for range r.IntN(2) * r.IntN(len(prepare.Shares)+1) {
+			for range r.IntN(2) * r.IntN(prepare.Len()+1) {
 				prepare.Ranks = append(prepare.Ranks, protocol.Rank{Tiebreak: r.Uint64N(8)})
 			}
 			resolve := protocol.Resolve{Batch: protocol.BatchID{Term: 1, Sequence: n - r.Uint64N(min(n, 3))}}
+			var singles []protocol.Run
 			for i := range uint32(310) {
 				if r.IntN(8) > 0 {
-					resolve.Resolutions = append(resolve.Resolutions, protocol.Resolution{Share: i + r.Uint32N(20)/19*r.Uint32N(9), Keep: r.IntN(4) > 0, Number: n / 4})
+					share := i + r.Uint32N(20)/19*r.Uint32N(9)
+					singles = append(singles, protocol.Run{From: share, To: share + 1, Keep: r.IntN(4) > 0, Number: n / 4})
+					resolve.Add(singles[len(singles)-1])
 				}
 			}
 			wantVotes := want.prepare(prepare)
-			want.resolve(resolve)
+			want.resolve(resolve.Batch, singles)
 			for _, vote := range wantVotes {
 				votes[vote]++
 			}
 			for i, s := range both {
-				if got := s.carryOut(s.group(0), workOf(&protocol.Orders{Prepares: []protocol.Prepare{prepare}}))[0].Votes; !slices.Equal(got, wantVotes) {
+				if got := s.carryOut(s.group(0), workOf(&protocol.Orders{Prepares: []protocol.Prepare{prepare}}))[0].Votes.Votes(); !slices.Equal(got, wantVotes) {
 					t.Fatalf("seed %d: batch %d got the votes %v, want %v", seed, n, got, wantVotes)
 				}
 				if i == 1 && r.IntN(3) == 0 {

@@ -27,13 +27,13 @@ func TestASwapThatCannotBeUndoneReportsDamage(t *testing.T) {
 		s.set.Add(&input)
 		g, id := s.group(0), protocol.BatchID{Term: 1, Sequence: 1}
 		share := protocol.Share{Inputs: []protocol.Hash{input}, Outputs: []protocol.Hash{output}}
-		if receipt := s.carryOut(g, workOf(&protocol.Orders{Prepares: []protocol.Prepare{{Batch: id, Shares: []protocol.Share{share}}}}))[0]; receipt.Votes[0] != protocol.Yes {
-			t.Fatalf("%s: the vote was %v", name, receipt.Votes[0])
+		if receipt := s.carryOut(g, workOf(&protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(id, []protocol.Share{share})}}))[0]; receipt.Votes.At(0) != protocol.Yes {
+			t.Fatalf("%s: the vote was %v", name, receipt.Votes.At(0))
 		}
 		if damage != nil {
 			damage(s)
 		}
-		s.resolve(g, &protocol.Runs{Batch: id, Runs: []protocol.Run{{To: 1}}})
+		s.resolve(g, &protocol.Resolve{Batch: id, Runs: []protocol.Run{{To: 1}}})
 		if wrong := s.out.Take(0).Wrong; (wrong != nil) != (damage != nil) || s.held.hashes != 0 {
 			t.Errorf("%s: reported %v, with %d hashes held", name, wrong, s.held.hashes)
 		}
@@ -54,7 +54,7 @@ func TestACheckpointWhoseCoinsDoNotFitItsBatchesIsDamaged(t *testing.T) {
 		}
 		s.set.Add(&input)
 		shares := []protocol.Share{{Inputs: []protocol.Hash{input}, Outputs: []protocol.Hash{output}}}
-		s.carryOut(s.group(0), workOf(&protocol.Orders{Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 1}, Shares: shares}}}))
+		s.carryOut(s.group(0), workOf(&protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(protocol.BatchID{Term: 1}, shares)}}))
 		if damage != nil {
 			damage(s)
 		}
@@ -81,12 +81,12 @@ func TestAFlippedBitInAHeldHashIsReportedWithItsEntry(t *testing.T) {
 	coin := protocol.Hash{1}
 	s.set.Add(&coin)
 	spend := func(sequence uint64) []byte {
-		return EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 1, Sequence: sequence}, Shares: []protocol.Share{{Inputs: []protocol.Hash{coin}}}}}})
+		return EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(protocol.BatchID{Term: 1, Sequence: sequence}, []protocol.Share{{Inputs: []protocol.Hash{coin}}})}})
 	}
 	s.Apply(spend(1))
 	s.groups[0].batches[0].Inputs[0][20] ^= 1
 	s.Apply(spend(2))
-	if vote := s.groups[0].batches[1].votes[0]; vote != protocol.Busy || s.out.Wrong == nil {
+	if vote := s.groups[0].batches[1].votes.At(0); vote != protocol.Busy || s.out.Wrong == nil {
 		t.Errorf("the rival got the vote %v, and the shard reported %v", vote, s.out.Wrong)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -17,13 +18,14 @@ var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log
 
 var sampleOrders = &protocol.Orders{
 	Audit:    protocol.Marker{Number: 1},
-	Resolves: []protocol.Resolve{{Batch: protocol.BatchID{Term: 1}, Resolutions: []protocol.Resolution{{Keep: true, Number: 2}}}},
-	Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 1}, Shares: []protocol.Share{{Outputs: []protocol.Hash{{1}}}}}},
+	Resolves: []protocol.Resolve{{Batch: protocol.BatchID{Term: 1}, Runs: []protocol.Run{{To: 1, Keep: true, Number: 2}}}},
+	Prepares: []protocol.Prepare{protocol.NewPrepare(protocol.BatchID{Term: 1}, []protocol.Share{{Outputs: []protocol.Hash{{1}}}})},
 }
 
 // Whatever a shard's leader accepts, it must be able to apply and to save.
 func FuzzOrders(f *testing.F) {
 	f.Add(protocol.Encode(sampleOrders), protocol.Encode(sampleOrders))
+	f.Add(protocol.EncodeAt(release.Newest, sampleOrders), protocol.EncodeAt(release.Newest, sampleOrders))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
 		if err != nil {
@@ -48,7 +50,7 @@ func FuzzOrders(f *testing.F) {
 
 func FuzzCheckpoint(f *testing.F) {
 	s := empty(fuzzConfig)
-	s.groups[0].batches = []*batch{{Columns: workOf(sampleOrders).Prepares[0], votes: []protocol.Vote{protocol.Yes}, unresolved: []bool{true}}}
+	s.groups[0].batches = []*batch{{Prepare: sampleOrders.Prepares[0], votes: protocol.NewBallot(1), unresolved: []bool{true}}}
 	f.Add(wire.Marshal(nil, s.code))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
@@ -74,7 +76,7 @@ func TestEntryOfAnotherVersionStopsTheShard(t *testing.T) {
 func TestTrap33EntryThatFailsItsCheckStopsNoShard(t *testing.T) {
 	from := protocol.Node{Role: protocol.Coordinator}
 	sound := witness.Encode(0, (&entry{orders: []logged{{from, sampleOrders}}}).code)
-	emptyShare := &protocol.Orders{Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 2}, Shares: make([]protocol.Share, 1)}}}
+	emptyShare := &protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(protocol.BatchID{Term: 2}, make([]protocol.Share, 1))}}
 	noSuchRange := &protocol.MoveOrder{Move: protocol.Move{Number: 1, To: 1, Ranges: []uint16{99}}, Stage: protocol.Copying}
 	for name, bad := range map[string][]byte{
 		"malformed":     witness.Encode(0, func(c *wire.Codec) { c.Rest(new(sound[:len(sound)/2])) }),

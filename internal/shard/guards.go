@@ -45,7 +45,7 @@ func (g *group) sumHorizon() guard.Sum {
 
 // freshSum covers what a batch keeps until it is closed. The set checks the hashes that it holds.
 func (b *batch) freshSum() guard.Sum {
-	return guard.Shallow(&b.Batch).And(guard.Items(b.votes)).And(guard.Items(b.Ends)).And(guard.Sum(b.number))
+	return guard.Shallow(&b.Batch).And(guard.Deep(&b.votes)).And(guard.Items(b.Ends)).And(guard.Sum(b.number))
 }
 
 func (b *batch) intact() bool { return b.sum == b.freshSum() }

@@ -13,10 +13,10 @@ func TestResolvesGoAheadOfTheirEntryUnlessTheyAreOfRetries(t *testing.T) {
 	coin, change, other := []protocol.Hash{{1}}, []protocol.Hash{{2}}, []protocol.Hash{{3}}
 	first, second := protocol.BatchID{Term: 1, Sequence: 1}, protocol.BatchID{Term: 1, Sequence: 2}
 	spend := func(batch protocol.BatchID, inputs, outputs []protocol.Hash, ranks ...protocol.Rank) []protocol.Prepare {
-		return []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Inputs: inputs, Outputs: outputs}}, Ranks: ranks}}
+		return []protocol.Prepare{protocol.NewPrepare(batch, []protocol.Share{{Inputs: inputs, Outputs: outputs}}, ranks...)}
 	}
 	resolve := func(keep bool) []protocol.Resolve {
-		return []protocol.Resolve{{Batch: first, Resolutions: []protocol.Resolution{{Keep: keep}}}}
+		return []protocol.Resolve{{Batch: first, Runs: []protocol.Run{{To: 1, Keep: keep}}}}
 	}
 	rank := protocol.Rank{Period: 1}
 	for name, c := range map[string]struct {
@@ -46,7 +46,7 @@ func TestResolvesGoAheadOfTheirEntryUnlessTheyAreOfRetries(t *testing.T) {
 		for _, e := range []entry{{orders: []logged{from(1, &c.before)}}, {orders: []logged{from(0, &c.newcomer), from(1, &c.after)}}} {
 			s.Apply(witness.Encode(0, e.code))
 		}
-		if got := s.groups[0].batches[0].votes[0]; got != c.want {
+		if got := s.groups[0].batches[0].votes.At(0); got != c.want {
 			t.Errorf("%s: the newcomer got the vote %v, want %v", name, got, c.want)
 		}
 	}

@@ -222,7 +222,7 @@ func (o *ownership) frozen() bool {
 	}
 	for _, g := range *o.groups {
 		for _, b := range g.batches {
-			for i := 0; i < len(b.votes) && b.holding > 0; i++ {
+			for i := 0; i < b.votes.Len() && b.holding > 0; i++ {
 				if b.holds(i) && !o.admits(b.Share(i)) {
 					o.Log.Debug("a paused range waits for a held hash")
 					return false

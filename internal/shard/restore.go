@@ -66,17 +66,9 @@ func (b *batch) unresolvedShares() []protocol.Share {
 	return shares
 }
 
-func sharesOf(p *protocol.Columns) (shares []protocol.Share) {
-	shares = slices.Grow(shares, len(p.Ends))
-	for i := range p.Ends {
-		shares = append(shares, p.Share(i))
-	}
-	return shares
-}
-
 func (f *Follower) add(coordinator uint16, b *batch, shares []protocol.Share) {
-	p := &Part{Coordinator: coordinator, Batch: b.Batch, Shares: shares, Fates: make([]Fate, len(b.votes)), Doubted: f.Doubts}
-	for i, vote := range b.votes {
+	p := &Part{Coordinator: coordinator, Batch: b.Batch, Shares: shares, Fates: make([]Fate, b.votes.Len()), Doubted: f.Doubts}
+	for i, vote := range b.votes.Votes() {
 		p.Fates[i] = Fate{Stands: vote == protocol.Yes, Outside: b.number >= f.audit, resolved: shares[i].Len() == 0}
 	}
 	f.open, f.byBatch[batchName{coordinator, b.Batch}] = append(f.open, p), p
@@ -84,21 +76,21 @@ func (f *Follower) add(coordinator uint16, b *batch, shares []protocol.Share) {
 
 // Apply takes the next entry.
 func (f *Follower) Apply(encoded []byte) {
-	var e committed
-	if witness.Decode(encoded, e.read) != nil || e.request.Level < f.record.Level() || e.check(&f.ranges) != nil {
-		e = committed{} // as the shard will refuse it
+	var e entry
+	if witness.Decode(encoded, e.code) != nil || e.request.Level < f.record.Level() || e.check(&f.ranges) != nil {
+		e = entry{} // as the shard will refuse it
 	}
 	f.Replay.Apply(encoded)
 	for _, l := range e.orders {
-		for _, resolve := range l.Resolves {
+		for _, resolve := range l.orders.Resolves {
 			if p := f.byBatch[batchName{l.from.Group, resolve.Batch}]; p != nil {
 				p.resolve(resolve.Runs, f.audit)
 			}
 		}
 		g := f.group(l.from.Group)
-		for _, prepare := range l.Prepares {
+		for _, prepare := range l.orders.Prepares {
 			if at, voted := g.find(prepare.Batch); voted && f.byBatch[batchName{l.from.Group, prepare.Batch}] == nil {
-				f.add(l.from.Group, g.batches[at], sharesOf(&prepare))
+				f.add(l.from.Group, g.batches[at], prepare.Shares())
 			}
 		}
 	}

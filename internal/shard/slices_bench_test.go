@@ -41,8 +41,8 @@ func BenchmarkLargeRanges(b *testing.B) {
 		orders.Horizon = protocol.Horizon{Last: last, Open: []protocol.BatchID{last}}
 		for i := range uint32(swaps) {
 			spent := (n-1)*swaps + uint64(i)
-			orders.Prepares[0].Shares = append(orders.Prepares[0].Shares, protocol.Share{Inputs: []protocol.Hash{nthCoin(spent)}, Outputs: []protocol.Hash{nthCoin(coins + spent)}})
-			orders.Resolves[0].Resolutions = append(orders.Resolves[0].Resolutions, protocol.Resolution{Share: i, Keep: true})
+			orders.Prepares[0].Add(protocol.Share{Inputs: []protocol.Hash{nthCoin(spent)}, Outputs: []protocol.Hash{nthCoin(coins + spent)}})
+			orders.Resolves[0].Add(protocol.Run{From: i, To: i + 1, Keep: true})
 		}
 		entry, began := EntryOf(0, &orders), time.Now()
 		s.Apply(entry)

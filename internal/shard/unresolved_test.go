@@ -16,7 +16,7 @@ func TestAFlippedBitInWhichSharesAreUnresolvedIsReported(t *testing.T) {
 	defer s.Close()
 	input, id := protocol.Hash{1}, protocol.BatchID{Term: 1, Sequence: 1}
 	s.set.Add(&input)
-	s.Apply(EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: id, Shares: []protocol.Share{{Inputs: []protocol.Hash{input}, Outputs: []protocol.Hash{{2}}}}}}}))
+	s.Apply(EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(id, []protocol.Share{{Inputs: []protocol.Hash{input}, Outputs: []protocol.Hash{{2}}}})}}))
 	s.groups[0].batches[0].unresolved[0] = false
 	s.Apply(EntryOf(0, &protocol.Orders{Horizon: protocol.Horizon{Last: id}}))
 	if !s.set.Has(&input) && s.out.Wrong == nil {

@@ -2,17 +2,21 @@ package shard
 
 import (
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
-// workOf returns some orders as a shard reads them from its log.
-func workOf(orders *protocol.Orders) *protocol.Work {
-	var work protocol.Work
-	if err := wire.Unmarshal(wire.Marshal(nil, orders.Code), work.Read); err != nil {
+// loggedAt returns some orders as a shard reads them from a log of some level.
+func loggedAt(level release.Level, orders *protocol.Orders) *protocol.Orders {
+	var read protocol.Orders
+	if err := wire.UnmarshalAt(level, wire.MarshalAt(level, nil, orders.Code), read.Code); err != nil {
 		panic(err)
 	}
-	return &work
+	return &read
 }
+
+// workOf is loggedAt for the newest level.
+func workOf(orders *protocol.Orders) *protocol.Orders { return loggedAt(release.Newest, orders) }
 
 // restarted returns the shard that a checkpoint of s would give, with its view. s is spent.
 func restarted(s *Shard) *Shard {
@@ -22,7 +26,7 @@ func restarted(s *Shard) *Shard {
 	}
 	for _, g := range s.groups { // the set alone does not know what is held
 		for _, b := range g.batches {
-			for i := range b.votes {
+			for i := range b.Ends {
 				if b.holds(i) {
 					s.keep(b, i, i+1)
 				}

@@ -189,10 +189,7 @@ func writePeak(ctx context.Context, b *Backup, size Size) (payments int, _ error
 		for home := 0; beat > 0 && home < len(last); home++ {
 			ended[home] = &last[home].Batch
 			for _, part := range last[home].Parts {
-				resolve := protocol.Resolve{Batch: last[home].ID, Resolutions: make([]protocol.Resolution, len(part.Attempts))}
-				for i := range resolve.Resolutions {
-					resolve.Resolutions[i] = protocol.Resolution{Share: uint32(i), Keep: true, Number: 1}
-				}
+				resolve := protocol.Resolve{Batch: last[home].ID, Runs: []protocol.Run{{To: uint32(len(part.Attempts)), Keep: true, Number: 1}}}
 				order(home, part.Shard, protocol.Orders{Resolves: []protocol.Resolve{resolve}})
 			}
 		}
@@ -203,7 +200,7 @@ func writePeak(ctx context.Context, b *Backup, size Size) (payments int, _ error
 				begun, payments = &next[home].Batch, payments+each
 				for _, part := range begun.Parts {
 					order(home, part.Shard, protocol.Orders{
-						Horizon: protocol.Horizon{Last: protocol.BatchID{Term: 1, Sequence: uint64(beat)}}, Prepares: []protocol.Prepare{{Batch: id, Shares: next[home].shares[part.Shard]}},
+						Horizon: protocol.Horizon{Last: protocol.BatchID{Term: 1, Sequence: uint64(beat)}}, Prepares: []protocol.Prepare{protocol.NewPrepare(id, next[home].shares[part.Shard])},
 					})
 				}
 			}

@@ -39,7 +39,7 @@ func TestAStrandedPaymentIsTriedInANewBatchWithoutHashesInTheLog(t *testing.T) {
 	b.step()
 	for _, m := range b.outbox[right] {
 		for _, prepare := range m.(*protocol.Orders).Prepares {
-			if len(prepare.Shares) > 0 {
+			if prepare.Len() > 0 {
 				t.Fatalf("batch %v was sent again with hashes", prepare.Batch)
 			}
 		}

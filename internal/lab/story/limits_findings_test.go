@@ -24,8 +24,8 @@ func TestTheThiefOfASitesOnlyHostMakesNoMoney(t *testing.T) {
 	r := newStamping(t)
 	r.want(r.answersTo(r.stamped(1, checkerA)), protocol.Confirmed)
 	coin, batch := r.coin(1), protocol.BatchID{Term: 1 << 10}
-	orders := protocol.Encode(&protocol.Orders{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Outputs: coins{coin}}}}}})
-	keep := protocol.Encode(&protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{Keep: true}}}}})
+	orders := protocol.Encode(&protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(batch, []protocol.Share{{Outputs: coins{coin}}})}})
+	keep := protocol.Encode(&protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Runs: []protocol.Run{{To: 1, Keep: true}}}}})
 	for _, frame := range [][]byte{orders, keep} {
 		for site := range protocol.Site(protocol.Sites) {
 			r.Deliver(coordinatorA.At(4), protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: site}, frame)

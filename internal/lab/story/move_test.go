@@ -198,7 +198,7 @@ func TestTrap19PausedIsAsDurableAsAnyVote(t *testing.T) {
 
 	a.submit(a.payment(coins{in}, nil))
 	prepare := a.intercept(left)
-	vote := func() protocol.Vote { return a.deliver(left, prepare)[0].(*protocol.Votes).Receipts[0].Votes[0] }
+	vote := func() protocol.Vote { return a.deliver(left, prepare)[0].(*protocol.Votes).Receipts[0].Votes.At(0) }
 	first := vote()
 	s.orderMove(left, m, protocol.CalledOff)
 	s.restart(left)

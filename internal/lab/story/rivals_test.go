@@ -95,9 +95,9 @@ func TestRivalsThatStayInStepHaveAWinnerAtOnce(t *testing.T) {
 // lock holds a coin in the name of a batch that no leader knows, until unlock is called.
 func (s *stage) lock(coin protocol.Hash) (unlock func()) {
 	shard, from, batch := int(layout.ShardOf(&coin)), protocol.Node{Role: protocol.Coordinator, Group: 2}, protocol.BatchID{Term: 1}
-	s.toShard(shard, from, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Inputs: coins{coin}}}}}})
+	s.toShard(shard, from, &protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(batch, []protocol.Share{{Inputs: coins{coin}}})}})
 	return func() {
-		s.toShard(shard, from, &protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{}}}}})
+		s.toShard(shard, from, &protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Runs: []protocol.Run{{To: 1}}}}})
 	}
 }
 

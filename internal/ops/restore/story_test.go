@@ -210,7 +210,7 @@ func (p *pay) admitted() *pay {
 
 func (p *pay) prepared(only ...uint16) *pay {
 	for _, number := range p.shards(only) {
-		p.s.log(shardGroup(number), shard.EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: p.name(), Shares: []protocol.Share{*p.shares[number]}}}}))
+		p.s.log(shardGroup(number), shard.EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{protocol.NewPrepare(p.name(), []protocol.Share{*p.shares[number]})}}))
 	}
 	p.number = p.s.script.Audit
 	return p
@@ -225,7 +225,7 @@ func (p *pay) decided(fate coordinator.Fate) *pay {
 
 func (p *pay) resolved(keep bool, only ...uint16) *pay {
 	for _, number := range p.shards(only) {
-		resolve := protocol.Resolve{Batch: p.name(), Resolutions: []protocol.Resolution{{Keep: keep, Number: p.number}}}
+		resolve := protocol.Resolve{Batch: p.name(), Runs: []protocol.Run{{To: 1, Keep: keep, Number: p.number}}}
 		p.s.log(shardGroup(number), shard.EntryOf(0, &protocol.Orders{Resolves: []protocol.Resolve{resolve}}))
 	}
 	return p
