@@ -228,3 +228,10 @@ func (r *Run) code(c *wire.Codec) {
 	c.Bools(&r.Keep)
 	wire.Number(c, &r.Number)
 }
+
+// CodeHashList writes or reads a length and then the hashes, which it does not copy as it reads.
+func CodeHashList(c *wire.Codec, hashes *[]Hash) {
+	n := len(*hashes)
+	wire.UpTo(c, &n, len(c.Unread())/HashBytes)
+	codeHashes(c, hashes, n)
+}

@@ -29,18 +29,23 @@ func TestLookUpsKeepTheLogsQueueShortOnAnyLink(t *testing.T) {
 // Bug 1540.
 func TestACopyOfAWaitingLookUpTakesNoRoomInTheLog(t *testing.T) {
 	ls := lookups{common: &common{Config: Config{Limits: Limits{LookupHashes: 100}}}, untold: map[lookupName]bool{}}
+	listed := func(number int) []protocol.Hash {
+		var e entry
+		ls.listSought(&e, nil, number)
+		return e.sought
+	}
 	first := protocol.Node{Role: protocol.Validator}
 	question := &protocol.Lookup{ID: 7, Hashes: []protocol.Hash{{1}}}
 	for _, from := range []protocol.Node{first, first, first.At(1), first} {
 		ls.receive(0, from, question, 1)
 	}
-	if sought := ls.listSought(nil, 1); len(sought) != 2 {
+	if sought := listed(1); len(sought) != 2 {
 		t.Errorf("two validators' look-ups of one coin are listed %d times", len(sought))
 	}
 	late := lookupTimeout + time.Second
 	ls.expire(late)
 	ls.receive(late, first, question, 2)
-	if sought := ls.listSought(nil, 2); len(sought) != 1 {
+	if sought := listed(2); len(sought) != 1 {
 		t.Errorf("a copy of a look-up that was given up is listed %d times", len(sought))
 	}
 }

@@ -78,10 +78,17 @@ func (h *Holding[R]) number(i int) uint32 { return uint32(h.first + uint16(i)) }
 
 // Held reports whether a record is locked or staged.
 func (t *Table[R]) Held(r *R) bool {
+	_, held := t.Look(r)
+	return held
+}
+
+// Look reports in one search whether a record is there and not held, and whether it is held.
+func (t *Table[R]) Look(r *R) (free, held bool) {
 	var s search
 	t.begin(&s, r)
 	slot, found := t.seek(&s, r, withLocked)
-	return found && s.bucket[slot].state() != plain
+	free = found && s.bucket[slot].state() == plain
+	return free, found && !free
 }
 
 // locks reports whether the locked entry with some number is that of a record, given the place that it would then have.

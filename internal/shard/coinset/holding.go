@@ -24,6 +24,9 @@ func (s *Set) Release(h *Holding) { s.coins.Release(h) }
 // Held reports whether a coin is locked or staged.
 func (s *Set) Held(h *protocol.Hash) bool { return s.coins.Held(h) }
 
+// Look reports in one search whether a coin is in the set and not held, and whether it is held.
+func (s *Set) Look(h *protocol.Hash) (free, held bool) { return s.coins.Look(h) }
+
 // Lock takes a holding's ith coin out of the set, unless that is absent or held.
 func (s *Set) Lock(h *Holding, i int) bool {
 	position := s.coins.Lock(h, i)
