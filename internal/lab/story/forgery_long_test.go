@@ -13,7 +13,9 @@ import (
 func TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits(t *testing.T) {
 	tried := map[protocol.Kind]bool{}
 	for i, m := range extremeFrames(0, protocol.Hash{}, protocol.Hash{}) {
-		tried[m.Kind()] = true
+		for _, frame := range encodings(m) {
+			tried[protocol.Kind(frame[0])] = true
+		}
 		t.Run(fmt.Sprintf("%d %T", i, m), func(t *testing.T) {
 			t.Parallel()
 			r := newCluster(t)
