@@ -16,6 +16,9 @@ var laterKinds = [kindCount]struct {
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
 
+	KindAdvance:         {level: release.Columns},
+	KindAdvanced:        {level: release.Columns},
+	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
 	kindOrdersInColumns: {release.Columns, KindOrders},
 	kindVotesInBitmaps:  {release.Columns, KindVotes},
 }

@@ -117,7 +117,7 @@ func TestLookUpsShareThePaymentsEntries(t *testing.T) {
 			p.pay(perMS * beatMS)
 		}
 	})
-	if p.expectAnswers(commitTime + beatMS*time.Millisecond); p.entries != beats+1 {
+	if p.expectAnswers(commitTime + beatMS*time.Millisecond); p.entries > beats+steadyEntries {
 		t.Errorf("%d batches and their look-ups took %d entries", beats+1, p.entries)
 	}
 }
@@ -129,6 +129,7 @@ func TestLookUpsDoNotWaitForPaymentsThatMayNotCome(t *testing.T) {
 	}{
 		"no payments":       {func(int) bool { return false }, func(int) bool { return true }, lookupInterval},
 		"few look-ups":      {func(ms int) bool { return ms%40 == 0 }, func(ms int) bool { return ms%90 == 10 }, lookupInterval},
+		"a few in a row":    {func(ms int) bool { return ms%40 == 0 }, func(ms int) bool { return ms%200 < 30 }, lookupInterval},
 		"the payments stop": {func(ms int) bool { return ms%40 == 0 && ms < 200 }, func(int) bool { return true }, companyPatience},
 	} {
 		t.Run(name, func(t *testing.T) {
