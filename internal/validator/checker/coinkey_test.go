@@ -21,7 +21,9 @@ func TestTrapC9ACheckerThatLacksAKeyVersionLeavesThePaymentToAnother(t *testing.
 	p.Sign(payer)
 
 	var got protocol.Stamp
-	r.Host(validator).Do(func() { r.client.Stamp([][]byte{p.Encode()}, nil, 1, func(stamps []protocol.Stamp) { got = stamps[0] }) })
+	r.Host(validator).Do(func() {
+		r.client.Stamp([][]byte{p.Encode()}, nil, 1, func(stamps []protocol.Stamp) { got = stamps[0] })
+	})
 	r.Run(150 * time.Millisecond)
 	if counts := lacking.Report(); by(got) != second || counts.Refused > 0 || counts.Dropped == 0 {
 		t.Errorf("%s stamped it, and the first checker counts %+v", by(got), counts)
