@@ -16,9 +16,12 @@ var laterKinds = [kindCount]struct {
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
 
-	KindAdvance:        {level: release.Columns},
-	KindAdvanced:       {level: release.Columns},
-	KindChunkWithTurns: {level: release.Columns, revises: KindChunk},
+	KindAdvance:         {level: release.Columns},
+	KindAdvanced:        {level: release.Columns},
+	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
+	kindOrdersInColumns: {release.Columns, KindOrders},
+	kindVotesInBitmaps:  {release.Columns, KindVotes},
+	kindCheckWithHints:  {release.Columns, KindCheck},
 }
 
 // LevelOf returns the level that a node needs to take a frame.
