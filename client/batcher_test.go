@@ -94,3 +94,29 @@ func TestNoQuestionJoinsARequestThatHasLeft(t *testing.T) {
 		}
 	})
 }
+
+// A validator answers on a beat. A steady stream of questions must not come to wait for the places that a few have taken.
+func TestSteadyQuestionsWaitForNoRoundTripButTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const beat, roundTrip = 40 * time.Millisecond, 200 * time.Millisecond
+		began := time.Now()
+		var requests, late atomic.Int64
+		b := newBatcher(func(_ context.Context, numbers []int) ([]int, error) {
+			requests.Add(1)
+			time.Sleep(roundTrip + beat - time.Since(began)%beat)
+			return numbers, nil
+		})
+		var callers sync.WaitGroup
+		for asked := time.Now(); asked.Sub(began) < 2*time.Second; asked = time.Now() {
+			callers.Go(func() {
+				if askMany(t.Context(), b, 0, 1) > 0 || asked.Sub(began) > time.Second && time.Since(asked) > roundTrip+beat+gatherTime {
+					late.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if callers.Wait(); late.Load() > 0 || requests.Load() > 250 {
+			t.Errorf("%d of 2,000 questions were late, and they took %d requests", late.Load(), requests.Load())
+		}
+	})
+}
