@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"math"
+	"slices"
 
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -108,9 +110,31 @@ func (m *View) Code(c *wire.Codec) {
 	c.Record(m.ViewAsk.Code)
 	wire.UpTo(c, &m.NextPiece, Pieces-1)
 	c.Bools(&m.Gone)
-	c.Packed(&m.Plus, HashBytes)
-	c.Packed(&m.Minus, HashBytes)
+	codeFolded(c, &m.Plus)
+	codeFolded(c, &m.Minus)
 	wire.UpTo(c, &m.Owned, maxParts)
+}
+
+// codeFolded codes hashes that are laid end to end, and leaves out the bytes that [Hash.Fold] has cleared.
+func codeFolded(c *wire.Codec, hashes *[]byte) {
+	const head, tail, folded = 16, 8, 24
+	if !c.Since(release.Columns) {
+		c.Packed(hashes, HashBytes)
+		return
+	}
+	var short []byte
+	if !c.Reading() {
+		short = make([]byte, 0, len(*hashes)/HashBytes*folded)
+		for h := range slices.Chunk(*hashes, HashBytes) {
+			short = append(append(short, h[:head]...), h[HashBytes-tail:]...)
+		}
+	}
+	if c.Packed(&short, folded); c.Reading() && len(short) > 0 {
+		*hashes = make([]byte, len(short)/folded*HashBytes)
+		for to := *hashes; len(short) >= folded; short, to = short[folded:], to[HashBytes:] {
+			*(*[head]byte)(to), *(*[tail]byte)(to[HashBytes-tail:]) = [head]byte(short), [tail]byte(short[head:])
+		}
+	}
 }
 
 // Tallied replies to [TallyAsk] with the tally of the parts read so far.

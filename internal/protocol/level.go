@@ -15,6 +15,7 @@ var laterKinds = [kindCount]struct {
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
+	KindFoldedView:   {release.Columns, KindView},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

@@ -15,7 +15,8 @@ type Scan[R Record] struct {
 	next   uint32 // the first position that it has not passed
 	digest uint64 // of the records before that
 	write  func(position uint32, records []R)
-	bucket uint32 // the first that it has not checked, if it checks the index
+	erase  func(record *R) // set only if the copy is no image, and so need not be packed
+	bucket uint32          // the first that it has not checked, if it checks the index
 }
 
 // ScanIndex begins a scan which also checks that a search finds each record, and that no bit of the index has flipped.
@@ -25,6 +26,13 @@ func (t *Table[R]) ScanIndex(part int) *Scan[R] { return t.ScanCopy(part, nil) }
 func (t *Table[R]) ScanCopy(part int, write func(position uint32, records []R)) *Scan[R] {
 	s := &Scan[R]{part: &t.parts[part], write: write}
 	t.scans = append(t.scans, s)
+	return s
+}
+
+// ScanChanges begins a scan which passes each record to add, and to erase if it later leaves its position. It changes no position.
+func (t *Table[R]) ScanChanges(part int, add func(records []R), erase func(record *R)) *Scan[R] {
+	s := t.ScanCopy(part, func(_ uint32, records []R) { add(records) })
+	s.erase = erase
 	return s
 }
 
@@ -45,16 +53,22 @@ func (t *Table[R]) Advance(s *Scan[R], most int) (read int, done, sound bool) {
 	for ; s.write == nil && s.bucket < p.index.buckets() && (done || uint64(s.bucket)*uint64(p.end) < uint64(end)*uint64(p.index.buckets())); s.bucket++ {
 		sound = compare([]search{{bucket: p.index.bucket(&t.pool, s.bucket)}}) && sound
 	}
-	if sound = sound && (!done || s.digest == p.digest); done && sound && s.write != nil {
+	if sound = sound && (!done || s.digest == p.digest); done && sound && s.write != nil && s.erase == nil {
 		t.pack(p)
 	}
 	if done || !sound {
-		t.scans, p.scanned = slices.DeleteFunc(t.scans, func(other *Scan[R]) bool { return other == s }), 0
-		for other := range t.scansOf(p) {
-			p.scanned = max(p.scanned, other.next)
-		}
+		t.End(s)
 	}
 	return read, done, sound
+}
+
+// End gives a scan up.
+func (t *Table[R]) End(s *Scan[R]) {
+	p := s.part
+	t.scans, p.scanned = slices.DeleteFunc(t.scans, func(other *Scan[R]) bool { return other == s }), 0
+	for other := range t.scansOf(p) {
+		p.scanned = max(p.scanned, other.next)
+	}
 }
 
 // finds reports whether a search for each record of a run leads to its position.
@@ -94,8 +108,11 @@ func (t *Table[R]) entered(p *part, position uint32, key uint64) {
 // left tells them that its record has gone.
 func (t *Table[R]) left(p *part, position uint32, key uint64) {
 	for s := range t.scansOf(p) {
-		if position < s.next {
-			s.digest -= key
+		if position >= s.next {
+			continue
+		}
+		if s.digest -= key; s.erase != nil {
+			s.erase(t.record(p, position))
 		}
 	}
 }

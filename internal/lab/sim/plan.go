@@ -170,4 +170,7 @@ func (p *plan) drawLimits(w *world.World) {
 		ChunkHashes:           pick(r, 0, p.coins/100+1, p.coins/10+1),
 		PauseTimeout:          pick(r, 0, 0, 400*time.Millisecond),
 	}
+	if p.shard.ViewChunkBytes != 0 { // about half of the parts then go in pieces
+		p.shard.ViewPartBytes = (p.coins/p.layout.Ranges() + 1) * protocol.HashBytes
+	}
 }

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves
-	// the replica time for payments. Four sites then read 100 million coins twice in 16 s.
-	viewBytesPerSecond = 100 << 20
+	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves a link of 1 Gbit/s some room for payments.
+	// Four sites then read 100 million coins twice in 13 s. A replica on the validator's own host is read
+	// besideFactor times as fast, which takes about a third of its loop.
+	viewBytesPerSecond, besideFactor = 120 << 20, 4
 	// While payments take over latePayment, reading is slower by yieldFactor. It must not stop, or an overloaded cluster could not be audited.
 	latePayment, yieldFactor = timing.Failover / 2, 4
 	// notReadyPause is the wait before asking again for a view that was not there.
@@ -148,6 +149,8 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 			allowedAt, cost := &a.allowedAt[j.Shard], time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
 			if now < a.yieldsUntil {
 				cost *= yieldFactor
+			} else if a.Beside != nil && a.Beside(from) {
+				cost /= besideFactor
 			}
 			*allowedAt = max(*allowedAt, now-notReadyPause) + cost
 			a.add(j, m, *allowedAt)
