@@ -15,7 +15,14 @@ var laterKinds = [kindCount]struct {
 	KindAuthorityAsk: {level: release.Stamps},
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
-	KindFoldedView:   {release.Columns, KindView},
+
+	KindAdvance:         {level: release.Columns},
+	KindAdvanced:        {level: release.Columns},
+	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
+	kindOrdersInColumns: {release.Columns, KindOrders},
+	kindVotesInBitmaps:  {release.Columns, KindVotes},
+	kindCheckWithHints:  {release.Columns, KindCheck},
+	kindFoldedView:      {release.Columns, KindView},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

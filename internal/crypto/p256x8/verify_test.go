@@ -2,11 +2,13 @@ package p256x8
 
 import (
 	"compress/gzip"
+	"crypto/ecdh"
 	"crypto/elliptic"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -22,6 +24,8 @@ var cases = flag.Int("cases", 2000, "how many signatures TestVerdictsMatchTheLib
 
 func TestTheSameWithoutTheVectorUnit(t *testing.T) { portable.Run(t, "Wycheproof|Fuzz|TheSame") }
 
+func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation") }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -34,7 +38,7 @@ type source struct{ *rand.Rand }
 
 func start(t testing.TB) source {
 	if !Supported() {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
 	n := seed.Next()
 	t.Logf("%s=%d", seed.Variable, n)
@@ -49,16 +53,8 @@ func scalar(a *big.Int) *big.Int   { return new(big.Int).Mod(a, curve.N) }
 func times(a, b *big.Int) *big.Int { return scalar(new(big.Int).Mul(a, b)) }
 func over(a, b *big.Int) *big.Int  { return times(a, new(big.Int).ModInverse(scalar(b), curve.N)) }
 
-func (a number) big() *big.Int {
-	n := new(big.Int)
-	for _, limb := range slices.Backward(a[:]) {
-		n = plus(n.Lsh(n, limbBits), new(big.Int).SetUint64(limb))
-	}
-	return n
-}
-
 func (s source) scalar() *big.Int {
-	return scalar(number{s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64()}.big())
+	return scalar(numberOfWords(s.Uint64(), s.Uint64(), s.Uint64(), s.Uint64()).big())
 }
 
 // awkwardScalar is not zero, but is near zero, or near a power of two or its negative.
@@ -91,7 +87,7 @@ func claimOf(x, y, r, s, e *big.Int) Claim {
 	return claimFrom(slices.Concat([]byte{2 + byte(y.Bit(0))}, bytesOf(x), bytesOf(r), bytesOf(s), bytesOf(e)))
 }
 
-func claimFrom(b []byte) Claim { return Claim{[33]byte(b), [64]byte(b[33:]), [32]byte(b[97:])} }
+func claimFrom(b []byte) Claim { return Claim{[33]byte(b), [64]byte(b[33:]), [32]byte(b[97:]), Hint{}} }
 
 func (c Claim) bytes() []byte { return slices.Concat(c.Key[:], c.Signature[:], c.Digest[:]) }
 
@@ -244,14 +240,17 @@ func (d digits) value(from, to int) *big.Int {
 	return minus(plus(bits, bits), minus(power(to-from), integer(1)))
 }
 
-// For each addition in turn, a key is chosen that makes the two points equal in one lane, and opposite in the next.
+// For each addition in turn, and with the sums' beginning known, a key is chosen that makes the two points equal in one lane, and opposite in the next.
 func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 	s, v := start(t), new(Verifier)
-	handedOver := 0
-	for place := 0; place < numberBits-keyBits; place += keyBits {
+	handedOver, beginning, unknown := 0, s.scalar(), baseMultiples
+	known := newBaseTable(must(ecdh.P256().NewPrivateKey(bytesOf(beginning))).PublicKey())
+	defer func() { baseMultiples = unknown }()
+	for place := 0; place < numberBits; place += keyBits {
 		for _, bits := range []int{keyBits, baseBits} {
-			baseFrom := (place/baseBits + 1) * baseBits
-			if place%bits != 0 || bits == keyBits && baseFrom == numberBits { // until G has been added, no key makes an exception
+			baseMultiples = func() *baseTable { return known }
+			baseFrom := min((place/baseBits+1)*baseBits, numberBits)
+			if place%bits != 0 {
 				continue
 			}
 			// Before the addition the sum is gG + qQ, and then it gains dG or dQ.
@@ -260,6 +259,7 @@ func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 			var claims []Claim
 			for lane, sign := range []*big.Int{integer(-1), integer(1)} {
 				g, q := times(ofBase.value(baseFrom, numberBits), power(baseFrom-place)), ofKey.value(place, numberBits)
+				g = plus(g, times(beginning, power(numberBits-keyBits-place)))
 				if d := ofKey.value(place, place+bits); bits == keyBits {
 					q = plus(minus(q, d), times(sign, d))
 				} else {
@@ -275,17 +275,34 @@ func TestEveryExceptionalAdditionIsNoticedAndJudgedRightly(t *testing.T) {
 			if v.combine(&[Lanes]digits{ofBase, ofBase}, &[Lanes]digits{ofKey, ofKey}); v.sum.z.equals(zero)&3 != 3 {
 				t.Fatalf("an exception at the digit of %d bits at %d went unnoticed", bits, place)
 			}
-			if got := verdicts(v, claims...); !got[0] || got[1] != (place > 0 || bits == keyBits) {
+			if got := verdicts(v, claims...); !got[0] || !got[1] {
 				t.Fatalf("%x: the verdicts are %v", claims, got)
 			}
 			if _, undecided := v.verify(claims); undecided == 3 {
 				handedOver++
+			}
+			baseMultiples = unknown
+			if passed, _ := v.verify(claims); passed != 3 {
+				t.Fatalf("%x: a signer who does not know where sums begin has brought about an exception", claims)
 			}
 		}
 	}
 	// The lanes may come to a scalar that is n more, and so to other digits.
 	if t.Logf("%d pairs were left to the library", handedOver); handedOver < 60 {
 		t.Fail()
+	}
+}
+
+// Nonces this small made the last addition an exception, when sums began at no random point. Each such signature cost the library's time.
+func TestNoGoodSignatureIsLeftToTheLibrary(t *testing.T) {
+	s, v := start(t), new(Verifier)
+	for range 20 {
+		a, b := s.scalar(), s.scalar()
+		last := digitsOf(numberOf(bytesOf(a)), false).value(0, baseBits)
+		claim := withScalars(over(minus(plus(last, last), a), b), a, b)
+		if passed, _ := v.verify([]Claim{claim}); passed != 1 {
+			t.Fatalf("%x did not pass in the lanes", claim)
+		}
 	}
 }
 
@@ -300,8 +317,8 @@ func TestAKeyOffTheCurveIsRefusedThoughTheSumMatches(t *testing.T) {
 	v.verify(withR(s.scalar()))
 	x := new(big.Int).Exp(v.sum.z.get(0).big(), integer(-2), curve.P)
 	x.Mod(x.Lsh(x.Mul(x, v.sum.x.get(0).big()), numberBits), curve.P)
-	if passed, _ := v.verify(withR(scalar(x))); passed != 0 || !v.matches().has(0) {
-		t.Errorf("the lanes that passed are %08b, and those that match %08b", passed, v.matches())
+	if passed, _ := v.verify(withR(scalar(x))); passed != 0 || !v.matches(&v.groups[0].r).has(0) {
+		t.Errorf("the lanes that passed are %08b, and those that match %08b", passed, v.matches(&v.groups[0].r))
 	}
 }
 
@@ -325,7 +342,7 @@ func TestWycheproofsVectorsInEveryLane(t *testing.T) {
 		key[0] = 2 + key[64]&1
 		for _, test := range group.Tests {
 			if signature := must(hex.DecodeString(test.Sig)); len(signature) == 64 {
-				claims = append(claims, Claim{[33]byte(key), [64]byte(signature), sha256.Sum256(must(hex.DecodeString(test.Msg)))})
+				claims = append(claims, Claim{[33]byte(key), [64]byte(signature), sha256.Sum256(must(hex.DecodeString(test.Msg))), Hint{}})
 				want = append(want, test.Result == "valid")
 			}
 		}
@@ -391,7 +408,7 @@ func TestArithmeticAtTheExtremes(t *testing.T) {
 
 func TestAFlippedBitInAConstantOrTheTableFailsNoSignature(t *testing.T) {
 	s := start(t)
-	for i, limb := range []*uint64{&baseMultiples().rows[77][3], &curveB[2][0], &toMontgomery[1][Lanes-1]} {
+	for i, limb := range []*uint64{&baseMultiples().rows[77][3], &baseMultiples().start[1], &baseMultiples().end[6], &curveB[2][0], &toMontgomery[1][Lanes-1]} {
 		func() {
 			*limb ^= 1
 			defer func() {
@@ -408,21 +425,29 @@ func TestAFlippedBitInAConstantOrTheTableFailsNoSignature(t *testing.T) {
 // BenchmarkVerify reports the time for each signature. Every key is another.
 func BenchmarkVerify(b *testing.B) {
 	s, v := start(b), &make([]Verifier, 4)[0] // on the heap, which is aligned
-	good, forged, valid := make([]Claim, 512), make([]Claim, 512), make([]bool, Lanes)
+	good, forged, valid := make([]Claim, 512), make([]Claim, 512), make([]bool, 512)
 	for i := range good {
 		good[i] = s.honest()
 		forged[i] = good[i].with(atE, s.scalar())
 	}
 	run := func(name string, claims []Claim, size int) {
 		b.Run(name, func(b *testing.B) {
+			some := make([]Claim, size)
 			for i := 0; i < b.N; i += size {
-				v.Verify(claims[i%len(claims):][:size], valid)
+				copy(some, claims[i%len(claims):]) // or they would have hints
+				v.Verify(some, valid)
 			}
 		})
 	}
 	run("good", good, Lanes)
 	run("forged", forged, Lanes)
 	run("alone", good, 1)
+	run("256", good, 256)
+	hinted := slices.Clone(good)
+	v.Verify(hinted, valid)
+	for _, size := range []int{16, 32, 128, 512} {
+		run(fmt.Sprint("hinted ", size), hinted, size)
+	}
 	b.Run("library", func(b *testing.B) {
 		for i := range b.N {
 			good[i%len(good)].Valid()
