@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -59,6 +60,8 @@ type lookUps struct {
 	coins  []money.Coin
 	askers []asker
 }
+
+var spareLookUps = sync.Pool{New: func() any { return new(lookUps) }}
 
 type asker struct {
 	coins int
@@ -162,7 +165,7 @@ func (l *Loop) Ask(from workload.Caller, p *workload.Payment, heard func(check.A
 func (l *Loop) LookUp(from workload.Caller, coins []money.Coin, heard func(int, check.CoinState), done func()) {
 	provider, a := l.Provider(from), asker{len(coins), heard, done}
 	if from != workload.Payee {
-		l.lookUp(provider, &lookUps{coins, []asker{a}})
+		l.lookUp(provider, &lookUps{slices.Clone(coins), []asker{a}})
 		return
 	}
 	if l.gathered == nil {
@@ -170,7 +173,7 @@ func (l *Loop) LookUp(from workload.Caller, coins []money.Coin, heard func(int, 
 	}
 	all := l.gathered[provider]
 	if all == nil {
-		all = new(lookUps)
+		all = spareLookUps.Get().(*lookUps)
 		l.gathered[provider] = all
 	}
 	if all.coins, all.askers = append(all.coins, coins...), append(all.askers, a); len(all.coins) >= lookUpCoins {
@@ -191,6 +194,10 @@ func (l *Loop) lookUp(provider Provider, all *lookUps) {
 			}
 			states = states[a.coins:]
 			a.done()
+		}
+		if clear(all.askers); err == nil { // or a request that others share may still be reading the coins
+			all.coins, all.askers = all.coins[:0], all.askers[:0]
+			spareLookUps.Put(all)
 		}
 	})
 }

@@ -229,14 +229,16 @@ func (a *Action) look(coins []*coin, next func(unknown []*coin)) {
 
 // read looks up some coins until each has an answer.
 func (a *Action) read(coins []*coin) {
+	if len(coins) == 0 {
+		return
+	}
+	left := coins
 	a.insist(func(again func()) {
-		if len(coins) > 0 {
-			a.look(coins, func(unknown []*coin) {
-				if coins = unknown; len(coins) > 0 {
-					again()
-				}
-			})
-		}
+		a.look(left, func(unknown []*coin) {
+			if left = unknown; len(left) > 0 {
+				again()
+			}
+		})
 	})
 }
 

@@ -167,7 +167,8 @@ func (a *Action) sign(p *Payment) *Payment {
 	for i, c := range p.outputs {
 		c.Coin = m.Coin(id, i)
 	}
-	p.Raw = m.Encode()
+	a.g.encoded = m.Append(a.g.encoded[:0])
+	p.Raw = slices.Clone(a.g.encoded) // with no room to spare, since a backlog keeps millions
 	return a.declare(p)
 }
 

@@ -87,9 +87,9 @@ func deal(shares []share, count int) [][]share {
 	return piles
 }
 
-// sharesOf returns the clients of each worker. Workers take the sites in turn.
-func (c *Config) sharesOf(workersAtSite int) [][]share {
-	shares := slices.Repeat([][]share{{{UsualProvider, 1}}}, workersAtSite*len(c.Sites))
+// sharesOf returns the clients of each crowd. Crowds take the sites in turn.
+func (c *Config) sharesOf(crowdsAtSite int) [][]share {
+	shares := slices.Repeat([][]share{{{UsualProvider, 1}}}, crowdsAtSite*len(c.Sites))
 	if c.Providers == 0 {
 		return shares
 	}
@@ -99,7 +99,7 @@ func (c *Config) sharesOf(workersAtSite int) [][]share {
 	}
 	generators := deal(zipf(c.Providers), len(sites)*cmp.Or(c.Place.AtEachSite, 1))
 	for i, site := range c.Sites {
-		for n, pile := range deal(generators[c.Place.Number*len(sites)+slices.Index(sites, site)], workersAtSite) {
+		for n, pile := range deal(generators[c.Place.Number*len(sites)+slices.Index(sites, site)], crowdsAtSite) {
 			shares[n*len(c.Sites)+i] = pile
 		}
 	}
