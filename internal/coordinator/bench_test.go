@@ -20,9 +20,9 @@ func BenchmarkApply(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer c.Close()
-	confirmAll := make([]decision, attempts)
-	for i := range confirmAll {
-		confirmAll[i] = decision{uint32(i), fate{verdict: confirmed}}
+	var confirmAll decide
+	for i := range uint32(attempts) {
+		confirmAll.add(fate{verdict: confirmed}, i)
 	}
 	random, other := rand.NewChaCha8([32]byte{}), make([]byte, 32<<20)
 	var each []float64
@@ -42,7 +42,7 @@ func BenchmarkApply(b *testing.B) {
 		}
 		if n > inFlight {
 			id := protocol.BatchID{Term: 1, Sequence: n - inFlight}
-			e.decides, e.finished = []decide{{id, confirmAll}}, []protocol.BatchID{id}
+			e.decides, e.finished = []decide{{id, confirmAll.decisions}}, []protocol.BatchID{id}
 		}
 		next := e.encode()
 		for i := 0; i < len(other); i += 64 {

@@ -21,7 +21,7 @@ func carelessEntry(r *rand.Rand, l *ledger, n uint64, payments int) *entry {
 	for _, b := range l.batches {
 		d := decide{batch: b.batch}
 		for range r.IntN(3) * len(b.refs) {
-			d.decisions = append(d.decisions, decision{r.Uint32N(uint32(len(b.refs))), fate{verdict: verdict(1 + r.IntN(3) + r.IntN(100)/99)}})
+			d.decisions = append(d.decisions, decision{[]uint32{r.Uint32N(uint32(len(b.refs)))}, fate{verdict: verdict(1 + r.IntN(3) + r.IntN(100)/99)}})
 		}
 		e.decides = append(e.decides, d)
 		if b.open == 0 {

@@ -43,7 +43,7 @@ func (req *request) load() int {
 }
 
 func (in *intake) queued(req *request) window.Payment[*request] {
-	return window.Payment[*request]{Item: req, Bytes: req.load(), Paths: in.links.pathsOf(&req.swap)}
+	return window.Payment[*request]{Item: req, Bytes: req.load(), Paths: pathsOf(&in.links.locator.Owners, &req.swap)}
 }
 
 // A spend is eight bytes of a payment's first coin, and eight of its tag.
@@ -76,11 +76,11 @@ func (in *intake) enqueue(w waiter, since time.Duration, fresh []queuedPayment) 
 	in.queue.Defer(since+in.Limits.StallAfter, rivals)
 }
 
-// pathsOf returns the paths to the shards that a swap is now thought to touch.
-func (l *links) pathsOf(swap *protocol.Swap) (paths window.Paths) {
+// pathsOf returns the paths to the shards that a swap touches.
+func pathsOf(owners *protocol.Owners, swap *protocol.Swap) (paths window.Paths) {
 	for _, hashes := range [2][]protocol.Hash{swap.Inputs, swap.Outputs} {
 		for i := range hashes {
-			paths |= window.Shard(l.locator.ShardOf(&hashes[i]))
+			paths |= window.Shard(owners.ShardOf(&hashes[i]))
 		}
 	}
 	return paths
@@ -131,15 +131,16 @@ func (in *intake) refuseStalled() (retries []*request) {
 
 // chargeWindows counts a new batch as in flight through the log, and to each of its shards.
 func (rn *runner) chargeWindows(r *run) {
-	total := 0
+	total, loads := 0, make([]int32, len(r.attempts))
 	for i := range r.attempts {
-		total += r.attempts[i].request.load()
+		load := r.attempts[i].request.load()
+		total, loads[i] = total+load, int32(load)
 	}
 	r.flight.Set(rn.intake.queue.Launch(rn.now, window.Log, total))
 	for _, p := range r.participants {
 		load := 0
 		for _, i := range p.attemptOf {
-			load += r.attempts[i].request.load()
+			load += int(loads[i])
 		}
 		p.flight.Set(rn.intake.queue.Launch(rn.now, window.Shard(p.shard), load))
 	}

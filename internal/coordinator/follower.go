@@ -173,16 +173,16 @@ func (s *Script) Entry(time int64, ended, begun *Batch) []byte {
 		for i, f := range ended.Fates {
 			switch {
 			case f.Confirmed && f.Outside:
-				d.decisions = append(d.decisions, decision{uint32(i), fate{confirmed, s.Audit}})
+				d.add(fate{confirmed, s.Audit}, uint32(i))
 			case f.Confirmed:
-				d.decisions = append(d.decisions, decision{uint32(i), fate{verdict: confirmed}})
+				d.add(fate{verdict: confirmed}, uint32(i))
 			case f.Rejected:
-				d.decisions = append(d.decisions, decision{uint32(i), fate{verdict: rejected}})
+				d.add(fate{verdict: rejected}, uint32(i))
 			case !f.Undecided:
-				d.decisions = append(d.decisions, decision{uint32(i), fate{verdict: retried}})
+				d.add(fate{verdict: retried}, uint32(i))
 			}
 		}
-		if e.decides = []decide{d}; len(d.decisions) == len(ended.Fates) {
+		if e.decides = []decide{d}; !slices.ContainsFunc(ended.Fates, func(f Fate) bool { return f.Undecided && !f.Confirmed && !f.Rejected }) {
 			e.finished = []protocol.BatchID{ended.ID}
 		}
 	}

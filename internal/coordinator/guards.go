@@ -1,6 +1,10 @@
 package coordinator
 
 import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
@@ -52,21 +56,49 @@ func (l *ledger) sumCounters() guard.Sum {
 func (l *links) sealLocator() {
 	l.checkSettings() // from which the guesses come
 	l.locatorSum = guard.Items(l.locator.Shards)
+	if told := l.guessedOwners.Load(); told == nil || !slices.Equal(told.Shards, l.locator.Shards) {
+		l.guessedOwners.Store(&protocol.Owners{Shards: l.locator.Shards})
+	}
 }
 
 func (l *links) checkLocator() { l.locatorSum.Check(guard.Items(l.locator.Shards)) }
 
-func (req *request) seal() { req.sum = sumOfSwap(&req.swap) }
+// A request has two sums, so that its hashes are read only when they are needed.
 
-func (req *request) check() { req.sum.Check(sumOfSwap(&req.swap)) }
+func (req *request) seal() { req.refSum, req.restSum = sumOfRef(&req.swap.Ref), sumOfRest(&req.swap) }
 
-// sumOfSwap covers what [guard.Deep] would, without a look-up of the type for each payment.
-func sumOfSwap(s *protocol.Swap) guard.Sum {
-	sum := guard.Shallow(s).And(guard.Items(s.Inputs)).And(guard.Items(s.Outputs))
+func (req *request) checkRef() { req.refSum.Check(sumOfRef(&req.swap.Ref)) }
+
+func (req *request) check() {
+	req.checkRef()
+	req.restSum.Check(sumOfRest(&req.swap))
+}
+
+func sumOfRef(ref *protocol.Ref) guard.Sum {
+	return stir(stir(guard.Sum(ref.Expiry), (*[16]byte)(&ref.Tag)), (*[16]byte)(&ref.Tail))
+}
+
+func sumOfReply(r *protocol.Reply) guard.Sum {
+	return stir(stir(guard.Sum(r.Answer), (*[16]byte)(&r.Tag)), (*[16]byte)(&r.Tail))
+}
+
+func sumOfRest(s *protocol.Swap) guard.Sum {
+	sum := guard.Sum(len(s.Inputs))
+	for _, hashes := range [...][]protocol.Hash{s.Inputs, s.Outputs} {
+		for i := range hashes {
+			sum = stir(stir(sum, (*[16]byte)(hashes[i][:16])), (*[16]byte)(hashes[i][16:]))
+		}
+	}
 	if s.Issuing() {
 		return sum.And(guard.Items(s.Order))
 	}
 	return sum
+}
+
+// stir adds 16 bytes to a sum with one multiplication. For so few, a call of [guard.Items] takes several times as long.
+func stir(sum guard.Sum, b *[16]byte) guard.Sum {
+	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(b[:8])^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(b[8:])^0xc2b2ae3d27d4eb4f^uint64(sum))
+	return guard.Sum(hi ^ lo)
 }
 
 func (r *run) seal() { r.sum = guard.Shallow(&r.head) }

@@ -148,13 +148,28 @@ func (p *path) hashes(n int) []protocol.Hash {
 // after gives the leader a message so many rounds from now.
 func (p *path) after(rounds int, from protocol.Node, m protocol.Message) {
 	frame := protocol.EncodeAt(release.Newest, m)
-	p.later[rounds] = append(p.later[rounds], func() { p.lead(func() { p.receive(from, frame) }) })
+	p.later[rounds] = append(p.later[rounds], func() {
+		if m.Kind() == protocol.KindSubmit {
+			submit := p.read(frame)
+			p.lead(func() { p.must(p.leader.Receive(p.now, from, submit)) })
+		} else {
+			p.lead(func() { p.must(p.leader.Receive(p.now, from, p.decode(frame))) })
+		}
+	})
 }
 
-func (p *path) receive(from protocol.Node, frame []byte) {
+func (p *path) decode(frame []byte) protocol.Message {
 	m, err := protocol.Decode(frame)
 	p.must(err)
-	p.must(p.leader.Receive(p.now, from, m))
+	return m
+}
+
+func (p *path) read(frame []byte) *protocol.Submit {
+	began := time.Now()
+	defer func() { p.times[1] += time.Since(began) }()
+	m := p.decode(frame).(*protocol.Submit)
+	p.leader.Read(m)
+	return m
 }
 
 // round lets one interval pass, in which the events that are due come evenly.
@@ -179,9 +194,7 @@ func (p *path) lead(event func()) {
 		p.later[pathDelay-1] = append(p.later[pathDelay-1], func() { p.commit(entry) })
 	}
 	for i, frame := range frames {
-		m, err := protocol.Decode(frame)
-		p.must(err)
-		switch m := m.(type) {
+		switch m := p.decode(frame).(type) {
 		case *protocol.Orders:
 			p.after(pathDelay-1, effects.Send[i].To, p.vote(effects.Send[i].To.Group, m))
 		case *protocol.Answers:
@@ -221,12 +234,12 @@ func (p *path) vote(shard uint16, m *protocol.Orders) *protocol.Votes {
 	votes := &protocol.Votes{Term: m.Horizon.Last.Term, Serial: m.Serial}
 	for _, resolve := range m.Resolves {
 		key := [2]uint64{uint64(shard), resolve.Batch.Sequence}
-		p.holding[key] -= len(resolve.Resolutions)
+		p.holding[key] -= resolve.Shares()
 		votes.Receipts = append(votes.Receipts, protocol.Receipt{Batch: resolve.Batch, Holding: p.holding[key]})
 	}
 	for _, prepare := range m.Prepares {
-		p.holding[[2]uint64{uint64(shard), prepare.Batch.Sequence}] = len(prepare.Shares)
-		votes.Receipts = append(votes.Receipts, protocol.Receipt{Batch: prepare.Batch, Holding: len(prepare.Shares), Votes: make([]protocol.Vote, len(prepare.Shares))})
+		p.holding[[2]uint64{uint64(shard), prepare.Batch.Sequence}] = prepare.Len()
+		votes.Receipts = append(votes.Receipts, protocol.Receipt{Batch: prepare.Batch, Holding: prepare.Len(), Votes: protocol.NewBallot(prepare.Len())})
 	}
 	return votes
 }

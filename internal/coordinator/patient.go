@@ -3,7 +3,6 @@ package coordinator
 import (
 	"time"
 
-	"kestrel.example/kestrel/internal/base/hot"
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/protocol"
@@ -13,93 +12,89 @@ import (
 // A client sends a payment to one site, and asks another what becomes of it. That question is patient: the leader holds it, and
 // tells its validator the outcome together with the payment's own. So it needs no place in the log, and takes no longer than the payment.
 // If the payment does not come, or had its outcome before, the question is answered like any other (questions.go).
+//
+// Until its payment comes, a question is a mark in the record of its tag, of which there are at most [Limits.Payments].
+// From then on it is a mark in the payment's request, and nothing watches it.
 
 // holdQuestion is how long a patient question waits for its payment. It is still answered before its validator would repeat it.
 const holdQuestion = timing.Failover / 2
 
-// heldQuestions has at most one question for each tag, and [Limits.Payments] in all.
-type heldQuestions struct {
-	askers hot.Map[asker]
-	asks   []heldAsk // in the order of their ends, with the questions that have been answered since
-}
-
-type asker struct {
-	waiter waiter
-	tail   protocol.Tail
-}
-
+// A heldAsk is one validator's frame of patient questions.
 type heldAsk struct {
 	question // without its Ref
 	refs     []protocol.Ref
 	sum      guard.Sum
+	held     int // of its questions, whose payments have yet to come
 	until    time.Duration
 }
 
-func (h *heldQuestions) add(q question, refs []protocol.Ref, now time.Duration) {
-	if len(refs) > 0 {
-		h.asks = append(h.asks, heldAsk{q, refs, guard.Items(refs), now + holdQuestion})
-	}
+// A heldQuestion is one of an Ask's. The zero value is none.
+type heldQuestion struct {
+	ask *heldAsk
+	at  int
 }
+
+func (q heldQuestion) ref() *protocol.Ref { return &q.ask.refs[q.at] }
 
 // hold keeps those of a validator's questions whose payments may yet be decided, and returns the others.
 func (in *intake) hold(w waiter, m *protocol.Ask) (others []protocol.Ref) {
-	held, kept := &in.questions.held, make([]protocol.Ref, 0, len(m.Refs))
-	for i := range prefetched(in.ledger.outcomes, &in.pending, len(m.Refs), func(i int) *protocol.Ref { return &m.Refs[i] }) {
-		ref := m.Refs[i]
-		req := in.requestFor(&ref)
-		earlier, taken := held.askers.Get(ref.Tag.Key())
-		switch {
-		case taken && earlier == asker{w, ref.Tail} && req.inFirstAttempt(): // a repeat, which shares the answer
-		case taken || held.askers.Len() >= in.Limits.Payments || !in.mayBeDecided(ref, req):
-			others = append(others, ref)
-		default:
-			held.askers.Put(ref.Tag.Key(), asker{w, ref.Tail})
-			kept = append(kept, ref)
+	ask := &heldAsk{question: question{waiter: w, serial: m.Serial, askedAt: in.now}, refs: m.Refs, sum: guard.Items(m.Refs)}
+	for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, len(m.Refs), func(i int) *protocol.Ref { return &m.Refs[i] }) {
+		if !in.tryToHold(heldQuestion{ask, i}) {
+			others = append(others, m.Refs[i])
 		}
 	}
-	held.add(question{waiter: w, serial: m.Serial, askedAt: in.now}, kept, in.now)
+	in.keepHeld(ask)
 	return others
 }
 
-func (in *intake) mayBeDecided(ref protocol.Ref, req *request) bool {
-	if req != nil {
-		return !req.confirmed.Get()
+func (in *intake) tryToHold(q heldQuestion) bool {
+	ref := q.ref()
+	r, _ := in.pending.byTag.Get(ref.Tag.Key())
+	switch req := r.request; {
+	case req == nil || !req.is(ref):
+	case req.asked: // a repeat shares the answer, unless the validator may have to send the payment again
+		return req.asker == q.ask.waiter && req.inFirstAttempt()
+	default:
+		req.asker, req.asked = q.ask.waiter, !req.confirmed.Get()
+		return req.asked
 	}
-	_, where := in.ledger.stored(ref)
-	return where != outcome.Found && ref.Expiry >= in.ledger.time && in.ledger.isHome(&ref)
+	if r.question.ask != nil || in.pending.questions >= in.Limits.Payments || !in.ledger.mayYetDecide(ref) {
+		return false
+	}
+	in.pending.hold(q)
+	return true
 }
 
-// inFirstAttempt reports whether there is a request, and it needs nothing more from any validator.
-func (req *request) inFirstAttempt() bool { return req != nil && req.retries == 0 && !req.stranded }
-
-// take ends the hold on a payment's question, and returns who has asked it.
-func (h *heldQuestions) take(ref *protocol.Ref) (waiter, bool) {
-	a, found := h.askers.Get(ref.Tag.Key())
-	if found = found && a.tail.Fits(ref.Tail); found {
-		h.askers.Delete(ref.Tag.Key())
-	}
-	return a.waiter, found
+func (l *ledger) mayYetDecide(ref *protocol.Ref) bool {
+	_, where := l.stored(*ref)
+	return where != outcome.Found && ref.Expiry >= l.time && l.isHome(ref)
 }
 
-// watchHeld lets go of the questions that have waited long enough, unless their payments are on their way to an outcome.
+// inFirstAttempt reports whether a request needs nothing more from any validator.
+func (req *request) inFirstAttempt() bool { return req.retries == 0 && !req.stranded }
+
+func (in *intake) keepHeld(ask *heldAsk) {
+	if ask.held > 0 {
+		ask.until, in.questions.held = in.now+holdQuestion, append(in.questions.held, ask)
+	}
+}
+
+// watchHeld lets go of the questions that have waited long enough for their payments.
 func (in *intake) watchHeld() {
-	held := &in.questions.held
-	for len(held.asks) > 0 && held.asks[0].until <= in.now {
-		ask := held.asks[0]
-		held.asks[0], held.asks = heldAsk{}, held.asks[1:]
+	for held := &in.questions.held; len(*held) > 0 && (*held)[0].until <= in.now; {
+		ask := (*held)[0]
+		(*held)[0], *held = nil, (*held)[1:]
+		if ask.held == 0 || in.hasBacklog() && in.now-ask.askedAt < 3*holdQuestion { // they may be waiting for credit
+			in.keepHeld(ask)
+			continue
+		}
 		ask.sum.Check(guard.Items(ask.refs))
-		var kept []protocol.Ref
-		for _, ask.Ref = range ask.refs {
-			if a, found := held.askers.Get(ask.Tag.Key()); !found || a != (asker{ask.waiter, ask.Tail}) {
-				continue
-			} else if in.requestFor(&ask.Ref) != nil || in.hasBacklog() && in.now-ask.askedAt < 3*holdQuestion { // it may be waiting for credit
-				kept = append(kept, ask.Ref)
-			} else {
-				held.askers.Delete(ask.Tag.Key())
+		for i := range warmed(&in.pending.byTag, len(ask.refs), func(i int) *protocol.Ref { return &ask.refs[i] }) {
+			if ask.Ref = ask.refs[i]; in.pending.drop(heldQuestion{ask, i}) {
 				in.giveUpHold(ask.question)
 			}
 		}
-		held.add(ask.question, kept, in.now)
 	}
 }
 

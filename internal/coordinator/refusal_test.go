@@ -30,7 +30,7 @@ func batchID(sequence uint64) protocol.BatchID { return protocol.BatchID{Term: 1
 var refs = []protocol.Ref{{Tag: protocol.Tag{1}, Expiry: 1010}, {Tag: protocol.Tag{2}, Expiry: 1010}, {Tag: protocol.Tag{3}, Expiry: 1010}, {Tag: protocol.Tag{4}, Expiry: 1}}
 
 func decided(attempt uint32, v verdict) *entry {
-	return &entry{decides: []decide{{batchID(2), []decision{{attempt, fate{verdict: v}}}}}}
+	return &entry{decides: []decide{{batchID(2), []decision{{[]uint32{attempt}, fate{verdict: v}}}}}}
 }
 
 var soundLog = []*entry{{term: 1, time: 1000, elapsed: 1000, admit: admit{batch: batchID(2), refs: refs}}, decided(0, confirmed), decided(1, retried)}
@@ -40,7 +40,7 @@ var badEntries = map[string]*entry{
 	"decided though refused":    decided(3, confirmed),
 	"decided without a verdict": decided(2, undecided),
 	"attempt unknown":           decided(4, confirmed),
-	"batch unknown":             {decides: []decide{{batchID(9), []decision{{0, fate{verdict: confirmed}}}}}},
+	"batch unknown":             {decides: []decide{{batchID(9), []decision{{[]uint32{0}, fate{verdict: confirmed}}}}}},
 	"withdrawn in an attempt":   {withdrawn: []protocol.Tag{refs[2].Tag}},
 	"finished early":            {finished: []protocol.BatchID{batchID(2)}},
 	"finished though unknown":   {finished: []protocol.BatchID{batchID(9)}},

@@ -36,10 +36,13 @@ type alarm struct {
 	at time.Duration
 }
 
-// judgeStamps returns the verdict on each swap's stamp, or nil if none is needed.
-func (c *common) judgeStamps(swaps []protocol.Swap) []stamp.Verdict {
+// judgeStamps returns the verdict on each swap's stamp, or nil if none is needed. It may be told of keys that have found them all good.
+func (c *common) judgeStamps(swaps []protocol.Swap, goodBy *stamp.Keys) []stamp.Verdict {
 	if !c.topology.Stamped && !c.ledger.needsStamps {
 		return nil
+	}
+	if goodBy != nil && goodBy == c.Keys.Current() {
+		return slices.Repeat([]stamp.Verdict{stamp.Good}, len(swaps))
 	}
 	return c.Keys.CheckAll(swaps)
 }
@@ -55,9 +58,11 @@ func (l *ledger) takesShortStamps() bool { return l.tailsFrom == 0 || l.time < l
 
 // stamped reports whether a validator's swap may be looked at. It drops a tail that the stamp does not cover:
 // under a false one, a payment would settle and be called expired.
-func (c *common) stamped(from protocol.Node, swap *protocol.Swap, verdict stamp.Verdict) bool {
+func (c *common) stamped(from protocol.Node, req *request, verdict stamp.Verdict) bool {
+	swap := &req.swap
 	if verdict == stamp.Short && c.ledger.takesShortStamps() {
 		swap.Tail, verdict = protocol.Tail{}, stamp.Good
+		req.refSum = sumOfRef(&swap.Ref)
 	}
 	if verdict == stamp.Wrong {
 		checker, _ := swap.Stamp.Checker()

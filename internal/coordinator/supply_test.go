@@ -40,7 +40,7 @@ func TestForgedLogCannotCountAMintTwice(t *testing.T) {
 		batch.Sequence++
 		ref := protocol.Ref{Tag: c.Issuer.Tag(mint.ID()), Expiry: expiry}
 		c.Apply((&entry{time: 1000, elapsed: 1000, admit: admit{batch: batch, refs: []protocol.Ref{ref}, orders: []order{{0, mint.Encode()}}}}).encode())
-		c.Apply((&entry{decides: []decide{{batch, []decision{{0, fate{verdict: v}}}}}}).encode())
+		c.Apply((&entry{decides: []decide{{batch, []decision{{[]uint32{0}, fate{verdict: v}}}}}}).encode())
 	}
 	attempt(mint.Expiry, confirmed)
 	attempt(mint.Expiry+100, retried)

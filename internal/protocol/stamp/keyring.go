@@ -3,6 +3,8 @@ package stamp
 import (
 	"crypto/subtle"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -19,14 +21,43 @@ type Keyring struct {
 	slots  []slot
 	byName map[protocol.Node]int
 	wanted bool // some slot may be
+
+	current atomic.Pointer[Keys]
+}
+
+// Keys are those that a keyring had at one moment. They never change, and any goroutine may use them. A nil one has none.
+type Keys struct{ byName map[protocol.Node]*heldKey }
+
+// A heldKey lends a sealer to each goroutine that needs one.
+type heldKey struct {
+	Key
+	sealers sync.Pool
+}
+
+// Current returns the keys that the keyring has now, and other ones after any change. Any goroutine may call it, also on a nil keyring.
+func (k *Keyring) Current() *Keys {
+	if k == nil {
+		return nil
+	}
+	return k.current.Load()
+}
+
+func (k *Keyring) publish() {
+	keys := &Keys{map[protocol.Node]*heldKey{}}
+	for _, s := range k.slots {
+		if s.key != nil {
+			keys.byName[s.checker] = s.key
+		}
+	}
+	k.current.Store(keys)
 }
 
 // A slot is for one generation of a checker.
 type slot struct {
 	checker    protocol.Node
 	generation uint64
-	nonce      uint64  // which no earlier generation has been sent
-	sealer     *Sealer // nil until the key has come
+	nonce      uint64   // which no earlier generation has been sent
+	key        *heldKey // nil until it has come
 	wanted     bool
 	askAt      time.Duration
 	asked      int // times, since the last answer
@@ -45,6 +76,7 @@ func (k *Keyring) Follow(e env.Env, checkers []protocol.Node, generationOf func(
 		}
 		k.slots, k.byName[checker] = append(k.slots, s), i
 	}
+	k.publish()
 }
 
 // Wants reports whether [Keyring.Ask] may have anything to do.
@@ -66,7 +98,10 @@ func (k *Keyring) Ask(now time.Duration, send func(protocol.Node, protocol.Messa
 func (k *Keyring) Take(from protocol.Node, m *protocol.Key) {
 	if at, known := k.byName[from]; known && k.slots[at].nonce == m.Nonce {
 		s := &k.slots[at]
-		s.sealer, s.wanted, s.asked = (*Key)(&m.Secret).NewSealer(), false, 0
+		if s.wanted, s.asked = false, 0; s.key == nil || s.key.Key != m.Secret {
+			s.key = &heldKey{Key: m.Secret}
+			k.publish()
+		}
 	} else if known {
 		k.slots[at].wanted, k.wanted = true, true
 	}
@@ -75,7 +110,7 @@ func (k *Keyring) Take(from protocol.Node, m *protocol.Key) {
 // Lacks lists the checkers whose keys have yet to come.
 func (k *Keyring) Lacks() (checkers []protocol.Node) {
 	for _, s := range k.slots {
-		if s.sealer == nil {
+		if s.key == nil {
 			checkers = append(checkers, s.checker)
 		}
 	}
@@ -96,8 +131,22 @@ const (
 // Check judges a swap's stamp. Any validator can name any checker, so a stamp that fails only has that key asked for again.
 func (k *Keyring) Check(swap *protocol.Swap) Verdict { return k.CheckAll([]protocol.Swap{*swap})[0] }
 
-// CheckAll is [Keyring.Check] for each of some swaps. Neighbours that name one checker and one key are judged together.
+// CheckAll is [Keyring.Check] for each of some swaps.
 func (k *Keyring) CheckAll(swaps []protocol.Swap) []Verdict {
+	return k.Current().judge(swaps, func(checker protocol.Node) {
+		if at, known := k.byName[checker]; known {
+			k.slots[at].wanted, k.wanted = true, true
+		}
+	})
+}
+
+// AllGood reports whether the verdict on every swap is [Good].
+func (k *Keys) AllGood(swaps []protocol.Swap) bool {
+	return !slices.ContainsFunc(k.judge(swaps, func(protocol.Node) {}), func(v Verdict) bool { return v != Good })
+}
+
+// judge passes to doubt each checker whose stamps do not fit. Neighbours that name one checker and one key are judged together.
+func (k *Keys) judge(swaps []protocol.Swap, doubt func(checker protocol.Node)) []Verdict {
 	verdicts := slices.Repeat([]Verdict{Unknown}, len(swaps))
 	for from, to := 0, 0; from < len(swaps); from = to {
 		checker, named := swaps[from].Stamp.Checker()
@@ -106,8 +155,8 @@ func (k *Keyring) CheckAll(swaps []protocol.Swap) []Verdict {
 				break
 			}
 		}
-		if at, known := k.byName[checker]; named && known && !k.slots[at].judge(swaps[from:to], verdicts[from:to]) {
-			k.slots[at].wanted, k.wanted = true, true
+		if named && (k == nil || k.byName[checker] == nil || !k.byName[checker].judge(swaps[from:to], verdicts[from:to])) {
+			doubt(checker)
 		}
 	}
 	return verdicts
@@ -118,18 +167,21 @@ func keyName(swap *protocol.Swap) [keyNameBytes]byte {
 	return [keyNameBytes]byte(seal[:])
 }
 
-// judge sets the verdicts of some swaps that name one key, if it is the slot's. It reports whether all of them fit.
-func (s *slot) judge(swaps []protocol.Swap, verdicts []Verdict) (allFit bool) {
+// judge sets the verdicts of some swaps that name one key, if it is this one. It reports whether all of them fit.
+func (k *heldKey) judge(swaps []protocol.Swap, verdicts []Verdict) (allFit bool) {
+	sealer, _ := k.sealers.Get().(*Sealer)
+	if sealer == nil {
+		sealer = k.NewSealer()
+	}
+	defer k.sealers.Put(sealer)
 	level, fits := release.Guards, Good
 	switch name := keyName(&swaps[0]); {
-	case s.sealer == nil:
-		return false
-	case name == s.sealer.nameAt(release.Stamps):
+	case name == sealer.nameAt(release.Stamps):
 		level, fits = release.Stamps, Short
-	case name != s.sealer.nameAt(level):
+	case name != sealer.nameAt(level):
 		return false
 	}
-	for i, right := range s.sealer.SealAll(level, swaps) {
+	for i, right := range sealer.SealAll(level, swaps) {
 		// A validator of an earlier release drops the tail. It runs until it learns that the cluster was finalised without it.
 		if seal := swaps[i].Stamp.Seal(); subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
 			verdicts[i] = fits
