@@ -39,11 +39,9 @@ func BenchmarkPath(b *testing.B) {
 				p.round()
 				rounds, p.times = append(rounds, p.times), pathTimes{}
 			}
-			for range 4 * pathDelay {
-				p.round()
-			}
-			if want := 2 * len(rounds) * each * shape.validators; p.confirmed != want {
-				b.Fatalf("%d confirmations, and not %d", p.confirmed, want)
+			p.settle()
+			if want := 2 * len(rounds) * each * shape.validators; p.answers[protocol.Confirmed] != want {
+				b.Fatalf("the answers are %v, and not %d confirmations", p.answers, want)
 			}
 			for part, name := range [...]string{"leader", "readers", "follower"} {
 				slices.SortFunc(rounds, func(a, b pathTimes) int { return int(a[part] - b[part]) })
@@ -74,7 +72,7 @@ type path struct {
 	later            [pathDelay + 1][]func() // by the number of rounds until each is due
 	holding          map[[2]uint64]int       // shares, by shard and batch
 	times            pathTimes
-	confirmed        int
+	answers          map[protocol.Answer]int
 }
 
 type noLuck struct{ env.Env }
@@ -82,7 +80,7 @@ type noLuck struct{ env.Env }
 func (noLuck) Random() uint64 { return 0 }
 
 func newPath(tb testing.TB, shards, validators int) *path {
-	p := &path{TB: tb, bytes: rand.NewChaCha8([32]byte{}), sealer: new(stamp.Key).NewSealer(), holding: map[[2]uint64]int{}}
+	p := &path{TB: tb, bytes: rand.NewChaCha8([32]byte{}), sealer: new(stamp.Key).NewSealer(), holding: map[[2]uint64]int{}, answers: map[protocol.Answer]int{}}
 	p.random = rand.New(p.bytes)
 	layout, keys := protocol.Layout{Validators: validators / protocol.Sites, Coordinators: 1, Shards: shards, PartBits: 12}, new(stamp.Keyring)
 	keys.Follow(noLuck{}, []protocol.Node{{Role: protocol.Checker}}, func(protocol.Node) uint64 { return 0 })
@@ -102,10 +100,14 @@ func newPath(tb testing.TB, shards, validators int) *path {
 	}
 	p.leader, p.follower, p.validators = open(0), open(1), layout.Nodes(protocol.Validator)
 	p.leader.Lead(1)
-	for range 2 * pathDelay {
+	p.settle()
+	return p
+}
+
+func (p *path) settle() {
+	for range 4 * pathDelay {
 		p.round()
 	}
-	return p
 }
 
 func (p *path) must(err error) {
@@ -121,20 +123,28 @@ func (p *path) clock() statemachine.Clock {
 // send has every validator ask about some payments, and its neighbour send them a round later.
 func (p *path) send(each int) {
 	for v, validator := range p.validators {
-		submit, ask := protocol.Submit{Swaps: make([]protocol.Swap, each), Interval: pathInterval}, protocol.Ask{Serial: uint64(p.now), Patient: true}
+		submit, ask := p.submit(each), protocol.Ask{Serial: uint64(p.now), Patient: true}
 		for i := range submit.Swaps {
-			s := &submit.Swaps[i]
-			s.Expiry, s.Inputs, s.Outputs = p.clock().Agreed+60, p.hashes(1+p.random.IntN(3)), p.hashes(1+min(p.random.IntN(10), 1))
-			p.bytes.Read(s.Tag[:])
-			p.bytes.Read(s.Tail[:])
-			ask.Refs = append(ask.Refs, s.Ref)
-		}
-		for i, seal := range p.sealer.SealAll(release.Newest, submit.Swaps) {
-			submit.Swaps[i].Stamp = protocol.NewStamp(protocol.Node{Role: protocol.Checker}, seal)
+			ask.Refs = append(ask.Refs, submit.Swaps[i].Ref)
 		}
 		p.after(0, p.validators[(v+1)%len(p.validators)], &ask)
-		p.after(1, validator, &submit)
+		p.after(1, validator, submit)
 	}
+}
+
+// submit invents some payments, and stamps them.
+func (p *path) submit(payments int) *protocol.Submit {
+	m := &protocol.Submit{Swaps: make([]protocol.Swap, payments), Interval: pathInterval}
+	for i := range m.Swaps {
+		s := &m.Swaps[i]
+		s.Expiry, s.Inputs, s.Outputs = p.clock().Agreed+60, p.hashes(1+p.random.IntN(3)), p.hashes(1+min(p.random.IntN(10), 1))
+		p.bytes.Read(s.Tag[:])
+		p.bytes.Read(s.Tail[:])
+	}
+	for i, seal := range p.sealer.SealAll(release.Newest, m.Swaps) {
+		m.Swaps[i].Stamp = protocol.NewStamp(protocol.Node{Role: protocol.Checker}, seal)
+	}
+	return m
 }
 
 func (p *path) hashes(n int) []protocol.Hash {
@@ -199,9 +209,7 @@ func (p *path) lead(event func()) {
 			p.after(pathDelay-1, effects.Send[i].To, p.vote(effects.Send[i].To.Group, m))
 		case *protocol.Answers:
 			for _, reply := range m.Replies {
-				if reply.Answer == protocol.Confirmed {
-					p.confirmed++
-				}
+				p.answers[reply.Answer]++
 			}
 		}
 	}

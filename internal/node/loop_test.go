@@ -170,3 +170,38 @@ func TestANodeWhoseDiskHangsAdoptsEachVersion(t *testing.T) {
 		t.Error("it waits for its disk")
 	}
 }
+
+// A reading process says what it was called for. It reads only Submits ahead.
+type reading struct {
+	idle
+	calls chan string
+}
+
+func (r reading) Receive(protocol.Node, []byte) error { r.calls <- "receive"; return nil }
+
+func (r reading) Read(_ protocol.Node, frame []byte) func() error {
+	if protocol.KindOf(frame) != protocol.KindSubmit {
+		return nil
+	}
+	r.calls <- "read"
+	return func() error { r.calls <- "finish"; return nil }
+}
+
+func TestAFrameIsReadWhileTheLoopIsBusyAndFinishedOnTheLoop(t *testing.T) {
+	l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), reading{calls: make(chan string, 4)}
+	go l.run(t.Context(), p)
+	expect := func(want string) {
+		if got := <-p.calls; got != want {
+			t.Fatalf("the call was %s, want %s", got, want)
+		}
+	}
+	free := make(chan struct{})
+	l.do(func() { p.calls <- "busy"; <-free })
+	expect("busy")
+	l.deliver(protocol.Node{}, []byte{byte(protocol.KindSubmit)})
+	expect("read")
+	close(free)
+	expect("finish")
+	l.deliver(protocol.Node{}, []byte{byte(protocol.KindVotes)})
+	expect("receive")
+}

@@ -62,7 +62,7 @@ func (l *leader) leaveAtShard(group int) any {
 	return l.shards[group].Shard
 }
 
-var deciding = regexp.MustCompile(`^\.(entry\.orders|runner\.runs\[\]\.(decisions|attempts\[\]\.(Value|request\.(swap|confirmed))|participants\[\]\.(account|Prepare)))`)
+var deciding = regexp.MustCompile(`^\.(entry\.orders|runner\.runs\[\]\.(standings|numbers|attempts\[\]\.(missing|request\.(swap|confirmed))|participants\[\]\.(account|Prepare)))`)
 
 // decidingBytes lists the bytes of the numbers in a leader's memory on which a payment's outcome or its coins depend.
 func decidingBytes(machine any) (bytes []*byte, names []string) {

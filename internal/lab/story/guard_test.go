@@ -40,7 +40,8 @@ func invert(v reflect.Value, bit int) {
 // One shard has voted yes, and the other is about to vote absent.
 func TestLeaderStopsBeforeItActsOnAValueThatHasChanged(t *testing.T) {
 	for _, path := range []string{
-		"runs.0.attempts.0.Value.value.missing", "runs.0.attempts.0.Value.value.verdict", "runs.0.attempts.0.request.swap.Outputs.0.9",
+		"runs.0.attempts.0.missing.value", "runs.0.standings.0.value.awaited", "runs.0.standings.0.value.confirmed", "runs.0.standings.0.value.undecided",
+		"runs.0.numbers.given.0.number", "runs.0.participants.1.touches.0", "runs.0.attempts.0.request.swap.Tail.3", "runs.0.attempts.0.request.swap.Outputs.0.9",
 		"runs.0.id.Sequence", "runs.0.participants.0.holding", "runs.0.participants.1.voted", "last.Term",
 	} {
 		t.Run(path, func(t *testing.T) {

@@ -218,8 +218,8 @@ func TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney(t *testing.T) {
 		bit        int
 		spent      bool
 	}{
-		{"the count of missing votes", "leader.runner.runs.0.attempts.0.Value.value.missing", 1, true},
-		{"the mark of an absent input", "leader.runner.runs.0.attempts.0.Value.value.absent", 0, false},
+		{"the count of missing votes", "leader.runner.runs.0.attempts.0.missing.value", 1, true},
+		{"the mark of an absent input", "leader.runner.runs.0.standings.0.value.absent", 0, false},
 	} {
 		t.Run(f.name, func(t *testing.T) {
 			r := atTheLeadingSite(t)

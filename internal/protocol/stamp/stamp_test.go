@@ -18,8 +18,9 @@ func TestAStampsVerdictDoesNotDependOnItsNeighbours(t *testing.T) {
 		keys, k := []Key{{1}, {2}, {3}}, Keyring{byName: map[protocol.Node]int{}}
 		checker := func(i int) protocol.Node { return protocol.Node{Role: protocol.Checker, Site: protocol.Site(i)} }
 		for i := range keys[:2] {
-			k.slots, k.byName[checker(i)] = append(k.slots, slot{checker: checker(i), sealer: keys[i].NewSealer()}), i
+			k.slots, k.byName[checker(i)] = append(k.slots, slot{checker: checker(i), key: &heldKey{Key: keys[i]}}), i
 		}
+		k.publish()
 		swaps := make([]protocol.Swap, rapid.IntRange(0, 80).Draw(t, "swaps"))
 		want, named := make([]Verdict, len(swaps)), 0
 		for i := range swaps {

@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"maps"
+	"sync"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
+)
+
+func (p *path) take(m *protocol.Submit) {
+	p.lead(func() { p.must(p.leader.Receive(p.now, p.validators[0], m)) })
+}
+
+func (p *path) expect(want map[protocol.Answer]int) {
+	p.Helper()
+	if p.settle(); !maps.Equal(p.answers, want) {
+		p.Fatalf("the answers are %v, want %v", p.answers, want)
+	}
+	clear(p.answers)
+}
+
+func TestALotIsJudgedByTheKeysThatTheLeaderHasWhenItTakesIt(t *testing.T) {
+	p, checker := newPath(t, 2, 5), protocol.Node{Role: protocol.Checker}
+	before, between := p.submit(3), p.submit(4)
+	p.leader.Read(before)
+	p.leader.Keys.Follow(noLuck{}, []protocol.Node{checker}, func(protocol.Node) uint64 { return 1 })
+	p.leader.Read(between)
+	p.take(before)
+	p.expect(map[protocol.Answer]int{protocol.Unstamped: 3})
+	p.leader.Keys.Take(checker, new(protocol.Key))
+	p.take(between)
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: 4})
+}
+
+func TestAChangeInALotThatWaitsStopsTheLeader(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Swap){
+		"tag":    func(s *protocol.Swap) { s.Tag[15] ^= 1 },
+		"tail":   func(s *protocol.Swap) { s.Tail[0] ^= 1 },
+		"expiry": func(s *protocol.Swap) { s.Expiry ^= 1 << 30 },
+		"input":  func(s *protocol.Swap) { s.Inputs[0][31] ^= 1 },
+		"output": func(s *protocol.Swap) { s.Outputs[0][0] ^= 1 },
+		"length": func(s *protocol.Swap) { s.Outputs = s.Outputs[:len(s.Outputs)-1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPath(t, 2, 5)
+			m := p.submit(1)
+			p.leader.Read(m)
+			change(&m.Lot.(*lot).payments[0].Item.swap)
+			defer func() {
+				if cause := recover(); cause != guard.ErrChanged || len(p.answers)+len(p.holding) > 0 {
+					t.Errorf("the leader stopped with %v, after the answers %v and %d Prepares", cause, p.answers, len(p.holding))
+				}
+			}()
+			p.take(m)
+			p.settle()
+		})
+	}
+}
+
+func TestLotsAreReadWhileTheLeaderWorks(t *testing.T) {
+	const lots, each = 8, 100
+	p, read := newPath(t, 3, 5), make(chan *protocol.Submit, lots)
+	var readers sync.WaitGroup
+	for range lots {
+		m := p.submit(each)
+		readers.Go(func() {
+			p.leader.Read(m)
+			read <- m
+		})
+	}
+	for range lots {
+		p.leader.Keys.Follow(noLuck{}, []protocol.Node{{Role: protocol.Checker}}, func(protocol.Node) uint64 { return 0 })
+		p.take(<-read)
+		p.round()
+	}
+	readers.Wait()
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: lots * each})
+}
+
+func TestQuestionsLeaveNothingInTheIndex(t *testing.T) {
+	p := newPath(t, 2, 5)
+	m, ask := p.submit(100), &protocol.Ask{Serial: 1, Patient: true}
+	for i := range m.Swaps {
+		if ask.Refs = append(ask.Refs, m.Swaps[i].Ref); i < 10 { // a twin, whose payment never comes
+			ask.Refs[i].Tail[0]++
+		}
+	}
+	m.Swaps = m.Swaps[:70]
+	p.after(0, p.validators[1], ask)
+	p.after(1, p.validators[0], m)
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: 70 + 60})
+	p.settle()
+	p.expect(map[protocol.Answer]int{protocol.Undecided: 10 + 30})
+	if in := &p.leader.leader.intake; in.pending.byTag.Len()+in.pending.requests+in.pending.questions+len(in.questions.held) > 0 {
+		t.Errorf("the index has %d records, and counts %d requests and %d questions", in.pending.byTag.Len(), in.pending.requests, in.pending.questions)
+	}
+}
