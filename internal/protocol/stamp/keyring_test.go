@@ -8,8 +8,8 @@ import (
 )
 
 func TestAnAnnouncementHasTheKeyAskedForAndIsNotTakenForOne(t *testing.T) {
-	checker, old := protocol.Node{Role: protocol.Checker}, (&Key{1}).NewSealer()
-	k := Keyring{slots: []slot{{checker: checker, nonce: 7, sealer: old}}, byName: map[protocol.Node]int{checker: 0}}
+	checker, old := protocol.Node{Role: protocol.Checker}, &heldKey{Key: Key{1}}
+	k := Keyring{slots: []slot{{checker: checker, nonce: 7, key: old}}, byName: map[protocol.Node]int{checker: 0}}
 	if k.Take(checker, &protocol.Key{}); k.slots[0].key != old || !k.Wants() {
 		t.Fatal("the announcement replaced the key, or was ignored")
 	}
