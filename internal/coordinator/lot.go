@@ -14,6 +14,7 @@ const requestsInBlock = 32
 // That work goes by keys and owners which may be replaced while the lot waits, so it says which those were.
 type lot struct {
 	payments []queuedPayment  // each with a sealed request
+	refs     []protocol.Ref   // of those, only to say what to fetch ahead
 	goodBy   *stamp.Keys      // if those found every stamp good
 	pathsBy  *protocol.Owners // nil if the payments have no paths yet
 }
@@ -23,13 +24,13 @@ type lot struct {
 func (c *Coordinator) Read(m *protocol.Submit) { m.Lot = c.readLot(m.Swaps) }
 
 func (c *common) readLot(swaps []protocol.Swap) *lot {
-	l := &lot{payments: make([]queuedPayment, 0, len(swaps))}
+	l := &lot{payments: make([]queuedPayment, 0, len(swaps)), refs: make([]protocol.Ref, 0, len(swaps))}
 	for some := range slices.Chunk(swaps, requestsInBlock) {
 		block := make([]request, len(some))
 		for i := range block {
 			req := &block[i]
 			req.init(&some[i])
-			l.payments = append(l.payments, queuedPayment{Item: req, Bytes: req.load()})
+			l.payments, l.refs = append(l.payments, queuedPayment{Item: req, Bytes: req.load()}), append(l.refs, req.swap.Ref)
 		}
 	}
 	if keys := c.Keys.Current(); keys.AllGood(swaps) {
@@ -50,11 +51,11 @@ func (l *lot) findPaths(owners *protocol.Owners) {
 }
 
 // takeLot returns a Submit's lot, brought up to date, and the verdicts on its stamps if any are needed.
-func (c *common) takeLot(m *protocol.Submit) ([]queuedPayment, []stamp.Verdict) {
+func (c *common) takeLot(m *protocol.Submit) (*lot, []stamp.Verdict) {
 	l, read := m.Lot.(*lot)
 	if m.Lot = nil; !read {
 		l = c.readLot(m.Swaps)
 	}
 	l.findPaths(c.guessedOwners.Load())
-	return l.payments, c.judgeStamps(m.Swaps, l.goodBy)
+	return l, c.judgeStamps(m.Swaps, l.goodBy)
 }

@@ -39,7 +39,7 @@ func (q heldQuestion) ref() *protocol.Ref { return &q.ask.refs[q.at] }
 // hold keeps those of a validator's questions whose payments may yet be decided, and returns the others.
 func (in *intake) hold(w waiter, m *protocol.Ask) (others []protocol.Ref) {
 	ask := &heldAsk{question: question{waiter: w, serial: m.Serial, askedAt: in.now}, refs: m.Refs, sum: guard.Items(m.Refs)}
-	for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, len(m.Refs), func(i int) *protocol.Ref { return &m.Refs[i] }) {
+	for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, m.Refs) {
 		if !in.tryToHold(heldQuestion{ask, i}) {
 			others = append(others, m.Refs[i])
 		}
@@ -90,7 +90,7 @@ func (in *intake) watchHeld() {
 			continue
 		}
 		ask.sum.Check(guard.Items(ask.refs))
-		for i := range warmed(&in.pending.byTag, len(ask.refs), func(i int) *protocol.Ref { return &ask.refs[i] }) {
+		for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, ask.refs) {
 			if ask.Ref = ask.refs[i]; in.pending.drop(heldQuestion{ask, i}) {
 				in.giveUpHold(ask.question)
 			}

@@ -4,87 +4,75 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/base/hot"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// This file finds and puts the outcomes of a batch of payments together. It deals their tags out by bucket, and gives each table a whole column.
+// This file finds and puts the outcomes of a batch of payments together, so that their lines of the index are fetched from memory together.
 
-// A hand is the tags that have been dealt to a bucket. It is empty between calls of the store.
-type hand struct {
-	tags      []protocol.Tag
-	places    []uint32 // of their payments in the batch
-	positions []uint32 // scratch space
-	added     []bool   // likewise
+// A finder finds live buckets. Neighbours in a batch mostly have the same, so it remembers the last.
+type finder struct {
+	last     *bucket // nil if that is not live
+	from, to int64   // its expiries
 }
 
-func (h *hand) take(tag *protocol.Tag, place int) {
-	h.tags, h.places = append(h.tags, *tag), append(h.places, uint32(place))
-}
-
-// find returns the positions of the hand's tags in a table, or nothing if that is empty.
-func (h *hand) find(tags *table.Table[protocol.Tag]) []uint32 {
-	if tags.Len() == 0 && tags.Digest() == 0 { // both, so that no flipped bit hides a table
-		return nil
+// live returns an expiry's bucket, or nil.
+func (f *finder) live(s *Store, expiry int64) *bucket {
+	if expiry < f.from || expiry >= f.to {
+		f.move(s, expiry)
 	}
-	h.positions = slices.Grow(h.positions[:0], len(h.tags))
-	tags.FindAll(h.tags, h.positions[:len(h.tags)])
-	return h.positions[:len(h.tags)]
+	return f.last
 }
 
-// deal gives the tags of n payments to their live buckets, and passes the places of the others to stray.
-func (s *Store) deal(n int, ref func(i int) *protocol.Ref, stray func(i int)) {
-	var b *bucket
-	for i := range n {
-		r := ref(i)
-		if number := s.bucketOf(r.Expiry); b == nil || b.number != number {
-			if at, live := s.findLive(number); live {
-				b = s.live[at]
-			} else {
-				b = nil
-			}
-		}
-		if b == nil || r.Expiry < s.pruneBefore {
-			stray(i)
-		} else {
-			b.hand.take(&r.Tag, i)
-		}
+func (f *finder) move(s *Store, expiry int64) {
+	number := s.bucketOf(expiry)
+	f.last, f.from, f.to = nil, number*s.options.BucketSeconds, (number+1)*s.options.BucketSeconds
+	if f.from > expiry { // so early that it has wrapped
+		f.to = f.from
+	}
+	if at, live := s.findLive(number); live {
+		f.last = s.live[at]
 	}
 }
 
-// dealt yields the buckets that have been dealt tags, and then empties their hands.
-func (s *Store) dealt(yield func(*bucket) bool) {
-	for _, b := range s.live {
-		if len(b.hand.tags) > 0 {
-			yield(b)
-			b.hand.tags, b.hand.places = b.hand.tags[:0], b.hand.places[:0]
+// fetch starts to fetch the lines of the next [hot.Stride] payments, if i is the first of those.
+func (f *finder) fetch(s *Store, refs []protocol.Ref, i int) {
+	if i%hot.Stride == 0 {
+		f.fetchAll(s, refs[i:min(i+hot.Stride, len(refs))])
+	}
+}
+
+func (f *finder) fetchAll(s *Store, refs []protocol.Ref) {
+	var burst hot.Burst
+	for i := range refs {
+		if b := f.live(s, refs[i].Expiry); b != nil {
+			b.aim(&burst, &refs[i].Tag)
 		}
 	}
+	burst.Fetch()
 }
 
 // WhereAll returns where [Store.Get] would say that each payment's outcome is, if it had no tail.
 // So Found says that the tag is taken, perhaps by another payment.
 func (s *Store) WhereAll(refs []protocol.Ref) []Where {
+	var f finder
 	wheres := make([]Where, len(refs))
-	s.deal(len(refs), func(i int) *protocol.Ref { return &refs[i] }, func(i int) { _, wheres[i] = s.Get(refs[i]) })
-	for b := range s.dealt {
-		for _, tags := range [...]*table.Table[protocol.Tag]{b.confirmed, b.rejected} {
-			for i, position := range b.hand.find(tags) {
-				if position != table.Absent {
-					wheres[b.hand.places[i]] = Found
-				}
-			}
+	for i := range refs {
+		f.fetch(s, refs, i)
+		if b := f.live(s, refs[i].Expiry); b == nil || refs[i].Expiry < s.pruneBefore {
+			_, wheres[i] = s.Get(refs[i])
+		} else if found, _ := b.find(&refs[i].Tag); found != nil {
+			wheres[i] = Found
 		}
 	}
 	return wheres
 }
 
-// Prefetch makes the next Get of n payments quick.
-func (s *Store) Prefetch(n int, ref func(i int) *protocol.Ref) {
-	s.deal(n, ref, func(int) {})
-	for b := range s.dealt {
-		b.confirmed.Prefetch(b.hand.tags)
-		b.rejected.Prefetch(b.hand.tags)
+// Prefetch makes the next Get of some payments quick. It suits about [hot.Stride] of them.
+func (s *Store) Prefetch(refs []protocol.Ref) {
+	var f finder
+	for some := range slices.Chunk(refs, hot.Stride) {
+		f.fetchAll(s, some)
 	}
 }
 
@@ -95,44 +83,36 @@ func (s *Store) Put(ref protocol.Ref, answer protocol.Answer) { s.PutAll([]proto
 // an outcome does nothing. Changing one, or breaking the promise made by
 // [Store.SealBefore], stops the process.
 func (s *Store) PutAll(refs []protocol.Ref, answer protocol.Answer) {
-	var b *bucket
+	var (
+		f     finder
+		fresh []puts // one for each bucket
+		last  *puts
+	)
+	rejected := answer == protocol.InputAbsent
 	for i := range refs {
 		ref := &refs[i]
-		if ref.Expiry < s.sealBefore || answer != protocol.Confirmed && answer != protocol.InputAbsent {
+		if ref.Expiry < s.sealBefore || answer != answerOf(rejected) {
 			panic(fmt.Sprintf("outcome: putting answer %d at expiry %d, with all before %d sealed", answer, ref.Expiry, s.sealBefore))
 		}
-		if number := s.bucketOf(ref.Expiry); b == nil || b.number != number {
-			b = s.liveBucket(number)
+		if f.fetch(s, refs, i); f.live(s, ref.Expiry) == nil {
+			f.last = s.liveBucket(s.bucketOf(ref.Expiry))
 		}
-		b.hand.take(&ref.Tag, i)
-	}
-	for b := range s.dealt {
-		fresh := puts{b.number, answer == protocol.InputAbsent, make([]name, 0, len(b.hand.tags))}
-		for i, added := range b.addHand(fresh.rejected, func(place uint32) protocol.Tail { return refs[place].Tail }) {
-			if n := (name{b.hand.tags[i], refs[b.hand.places[i]].Tail}); added {
-				fresh.names = append(fresh.names, n)
-				s.digest += digest(&n, fresh.rejected)
-			} else if known, _ := b.get(&n); known != answer {
+		b, n := f.last, name{ref.Tag, ref.Tail}
+		if found, _ := b.find(&n.tag); found != nil {
+			if known, _ := b.get(&n); known != answer {
 				panic(fmt.Sprintf("outcome: payment %x had answer %d and is given %d", n.tag, known, answer))
 			}
+			continue
 		}
-		s.unsaved = append(s.unsaved, fresh)
-	}
-}
-
-// addHand gives the tags of a bucket's hand one answer, and returns which were new. If one has the other answer, none is.
-func (b *bucket) addHand(rejected bool, tailAt func(place uint32) protocol.Tail) (added []bool) {
-	h := &b.hand
-	own, tails := b.half(rejected)
-	other, _ := b.half(!rejected)
-	h.added = append(h.added[:0], make([]bool, len(h.tags))...)[:0]
-	if added = h.added[:len(h.tags)]; !slices.ContainsFunc(h.find(other), func(position uint32) bool { return position != table.Absent }) {
-		own.AddAll(h.tags, added)
-	}
-	for i := range added {
-		if added[i] {
-			tails.add(own.PartOf(&h.tags[i]), &name{h.tags[i], tailAt(h.places[i])})
+		if last == nil || last.bucket != b.number {
+			at := slices.IndexFunc(fresh, func(p puts) bool { return p.bucket == b.number })
+			if at < 0 {
+				at, fresh = len(fresh), append(fresh, puts{b.number, rejected, make([]name, 0, (len(refs)-i)>>len(fresh))})
+			}
+			last = &fresh[at]
 		}
+		s.digest += b.add(&n, rejected)
+		last.names = append(last.names, n)
 	}
-	return added
+	s.unsaved = append(s.unsaved, fresh...)
 }

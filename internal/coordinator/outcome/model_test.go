@@ -116,7 +116,7 @@ func (m *model) Put(t *rapid.T) {
 	first := rapid.Uint64Range(0, (lastExpiry-firstExpiry)*perSecond).Draw(t, "first")
 	for i := range rapid.SampledFrom([]uint64{1, 10, 240, 1500}).Draw(t, "count") {
 		if ref := m.ref(first + i); ref.Expiry >= m.want.sealBefore {
-			m.store.Prefetch(1, func(int) *protocol.Ref { return &ref })
+			m.store.Prefetch([]protocol.Ref{ref})
 			m.store.Put(ref, fate(first+i))
 			m.want.answers[ref] = fate(first + i)
 		}

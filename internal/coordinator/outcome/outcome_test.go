@@ -197,7 +197,7 @@ func TestSealingRunsBesideTheStoreAndOutlivesIt(t *testing.T) {
 	s.Close()
 	close(closed)
 	check(t, <-written)
-	if bucket.confirmed.Bytes()+bucket.rejected.Bytes() != 0 {
+	if bucket.bytes() != 0 {
 		t.Error("nobody freed the bucket")
 	}
 	if _, err := save.Write(dir); err == nil {
@@ -233,9 +233,7 @@ func (f gatedFile) WriteAt(b []byte, offset int64) (int, error) {
 func TestCorruptedMemoryIsNotSealed(t *testing.T) {
 	dir := world.NewDisk(1).FS()
 	s := filled(t, dir, 1, 100)
-	for _, run := range s.live[0].rejected.Runs(0) {
-		run[0][0] ^= 1
-	}
+	s.live[0].rejected.at(0).tag[0] ^= 1
 	s.SealBefore(1)
 	if _, err := s.Save().Write(dir); err == nil {
 		t.Error("a flipped answer was sealed")

@@ -7,8 +7,10 @@ import (
 	"unsafe"
 
 	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -73,12 +75,12 @@ func (m *badMemory) afterOutcome(p *provider, payment *workload.Payment, tag pro
 	})
 }
 
-// flipOutcome flips a bit of a payment's tag, which is all that is stored of its outcome.
+// flipOutcome flips a bit of a payment's tag, by which its outcome is found.
 func (m *badMemory) flipOutcome(tag *protocol.Tag) (flipped bool) {
-	for _, tags := range tablesOf[protocol.Tag](m.victim.server()) {
-		if _, found := tags.Find(tag); found {
+	for _, stored := range outcomeTags(m.victim.server()) {
+		if *stored == *tag {
 			flipped = true
-			flipRecord(m, tags, tag)
+			m.flipIn(stored[:])
 		}
 	}
 	return flipped
@@ -86,7 +88,25 @@ func (m *badMemory) flipOutcome(tag *protocol.Tag) (flipped bool) {
 
 func (m *badMemory) flipAny() {
 	flipAnyRecord[protocol.Hash](m)
-	flipAnyRecord[protocol.Tag](m)
+	if tags := outcomeTags(m.victim.server()); len(tags) > 0 {
+		m.flipIn(pick(m.victim.sim.Rand, tags...)[:])
+	}
+}
+
+// outcomeTags returns the tags of the outcomes that a replica has in memory.
+func outcomeTags(s *server.Server) (tags []*protocol.Tag) {
+	inspect(s, func(_ reflect.Value, part any) {
+		if store, is := part.(*outcome.Store); is {
+			tags = append(tags, world.OutcomeTags(store)...)
+		}
+	})
+	return tags
+}
+
+func (m *badMemory) flipIn(record []byte) {
+	r := m.victim.sim.Rand
+	m.flipped("a bit was flipped in the memory of a "+m.victim.Node.Role.String(), record)
+	record[r.IntN(len(record))] ^= 1 << r.IntN(8)
 }
 
 func flipAnyRecord[R table.Record](m *badMemory) {
@@ -102,12 +122,9 @@ func flipAnyRecord[R table.Record](m *badMemory) {
 }
 
 func flipRecord[R table.Record](m *badMemory, t *table.Table[R], record *R) {
-	r := m.victim.sim.Rand
 	for _, run := range t.Runs(t.PartOf(record)) {
 		if i := slices.Index(run, *record); i >= 0 {
-			bytes := table.Bytes(run[i : i+1])
-			m.flipped("a bit was flipped in the memory of a "+m.victim.Node.Role.String(), bytes)
-			bytes[r.IntN(len(bytes))] ^= 1 << r.IntN(8)
+			m.flipIn(table.Bytes(run[i : i+1]))
 			return
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
@@ -19,7 +19,7 @@ import (
 
 // In the stories of this file one replica's memory is wrong, where it once was the only word for an answer or an entry.
 
-// An outcome was once a bit, kept twice. It is now which table has the tag, so the story does all that those two flips did.
+// An outcome was once a bit, kept twice. It is now which list has the tag, so the story does all that those two flips did.
 func TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment(t *testing.T) {
 	s := newStage(t)
 	a := s.open()
@@ -29,8 +29,16 @@ func TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment(t *testing.T) {
 	s.expect(p, protocol.InputAbsent)
 
 	s.alarms.harmed = true
-	outcomes := field(field(reflect.ValueOf(a.Coordinator), "ledger").Addr(), "outcomes")
-	field(field(outcomes, "live").Index(0), "confirmed").Interface().(*table.Table[protocol.Tag]).Add(&p.Tag)
+	store := valueAt(reflect.ValueOf(a.Coordinator), "ledger.outcomes")
+	valueAt(store, "live.0.confirmed").Set(valueAt(store, "live.0.rejected"))
+	for _, part := range valueAt(store, "live.0.parts").Seq2() {
+		if field(part.Addr(), "lines").Len() > 0 {
+			invert(valueAt(part, "lines.0.records.0"), 0)
+		}
+	}
+	if answer, _ := store.Interface().(*outcome.Store).Get(p.Ref); answer != protocol.Confirmed {
+		t.Fatal("the story has not changed the outcome")
+	}
 	a.submit(p)
 	a.ask(p)
 	s.settle(a)

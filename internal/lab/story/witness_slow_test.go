@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -86,17 +86,14 @@ func TestDamageThatNobodyTouchesIsFoundAndRepaired(t *testing.T) {
 		r.World.Run(time.Second)
 		shard := protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: 4 - site}
 		coordinator := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&swap.Tag), Site: site}
-		tags := func() *table.Table[protocol.Tag] {
-			machine := field(reflect.ValueOf(r.member(coordinator)), "machine").Elem()
-			return field(field(field(field(machine, "ledger").Addr(), "outcomes"), "live").Index(0), "confirmed").Interface().(*table.Table[protocol.Tag])
-		}
+		machine := func() reflect.Value { return field(reflect.ValueOf(r.member(coordinator)), "machine").Elem() }
 		r.flipBit(shard, coin)
-		for _, run := range tags().Runs(tags().PartOf(&swap.Tag)) {
-			run[0][12] ^= 1
-		}
+		storedTag(machine(), swap)[12] ^= 1
 		r.World.Run(time.Minute)
 		_, hasCoin := r.tableOf(shard).Find(&coin)
-		_, hasTag := tags().Find(&swap.Tag)
+		store := valueAt(machine(), "ledger.outcomes").Interface().(*outcome.Store)
+		answer, _ := store.Get(swap.Ref)
+		hasTag := answer == protocol.Confirmed
 		if !hasCoin || !hasTag || !r.member(shard).Report().Ready || !r.member(coordinator).Report().Ready {
 			t.Errorf("a minute later the coin is back: %v, and the outcome is: %v", hasCoin, hasTag)
 		}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package outcome
+
+func preferHugePages([]byte) {}
