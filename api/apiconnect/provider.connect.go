@@ -47,8 +47,13 @@ const (
 	ProviderServiceCoinsProcedure = "/kestrel.v1.ProviderService/Coins"
 	// ProviderServiceProofsProcedure is the fully-qualified name of the ProviderService's Proofs RPC.
 	ProviderServiceProofsProcedure = "/kestrel.v1.ProviderService/Proofs"
+	// ProviderServiceDirectoryProcedure is the fully-qualified name of the ProviderService's Directory
+	// RPC.
+	ProviderServiceDirectoryProcedure = "/kestrel.v1.ProviderService/Directory"
 	// ProviderServiceLineageProcedure is the fully-qualified name of the ProviderService's Lineage RPC.
 	ProviderServiceLineageProcedure = "/kestrel.v1.ProviderService/Lineage"
+	// ProviderServiceAdvanceProcedure is the fully-qualified name of the ProviderService's Advance RPC.
+	ProviderServiceAdvanceProcedure = "/kestrel.v1.ProviderService/Advance"
 )
 
 // ProviderServiceClient is a client for the kestrel.v1.ProviderService service.
@@ -69,9 +74,13 @@ type ProviderServiceClient interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
+	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
+	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.
+	Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error)
 }
 
 // NewProviderServiceClient constructs a client for the kestrel.v1.ProviderService service. By
@@ -126,11 +135,25 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		directory: connect.NewClient[api.DirectoryRequest, api.DirectoryResponse](
+			httpClient,
+			baseURL+ProviderServiceDirectoryProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Directory")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		lineage: connect.NewClient[api.LineageRequest, api.LineageResponse](
 			httpClient,
 			baseURL+ProviderServiceLineageProcedure,
 			connect.WithSchema(providerServiceMethods.ByName("Lineage")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		advance: connect.NewClient[api.AdvanceRequest, api.AdvanceResponse](
+			httpClient,
+			baseURL+ProviderServiceAdvanceProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Advance")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -144,7 +167,9 @@ type providerServiceClient struct {
 	outcomes     *connect.Client[api.OutcomesRequest, api.OutcomesResponse]
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
 	proofs       *connect.Client[api.ProofsRequest, api.ProofsResponse]
+	directory    *connect.Client[api.DirectoryRequest, api.DirectoryResponse]
 	lineage      *connect.Client[api.LineageRequest, api.LineageResponse]
+	advance      *connect.Client[api.AdvanceRequest, api.AdvanceResponse]
 }
 
 // Info calls kestrel.v1.ProviderService.Info.
@@ -177,9 +202,19 @@ func (c *providerServiceClient) Proofs(ctx context.Context, req *connect.Request
 	return c.proofs.CallUnary(ctx, req)
 }
 
+// Directory calls kestrel.v1.ProviderService.Directory.
+func (c *providerServiceClient) Directory(ctx context.Context, req *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error) {
+	return c.directory.CallUnary(ctx, req)
+}
+
 // Lineage calls kestrel.v1.ProviderService.Lineage.
 func (c *providerServiceClient) Lineage(ctx context.Context, req *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
 	return c.lineage.CallUnary(ctx, req)
+}
+
+// Advance calls kestrel.v1.ProviderService.Advance.
+func (c *providerServiceClient) Advance(ctx context.Context, req *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error) {
+	return c.advance.CallUnary(ctx, req)
 }
 
 // ProviderServiceHandler is an implementation of the kestrel.v1.ProviderService service.
@@ -200,9 +235,13 @@ type ProviderServiceHandler interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
+	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
+	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.
+	Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error)
 }
 
 // NewProviderServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -253,11 +292,25 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	providerServiceDirectoryHandler := connect.NewUnaryHandler(
+		ProviderServiceDirectoryProcedure,
+		svc.Directory,
+		connect.WithSchema(providerServiceMethods.ByName("Directory")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	providerServiceLineageHandler := connect.NewUnaryHandler(
 		ProviderServiceLineageProcedure,
 		svc.Lineage,
 		connect.WithSchema(providerServiceMethods.ByName("Lineage")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	providerServiceAdvanceHandler := connect.NewUnaryHandler(
+		ProviderServiceAdvanceProcedure,
+		svc.Advance,
+		connect.WithSchema(providerServiceMethods.ByName("Advance")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/kestrel.v1.ProviderService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -274,8 +327,12 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceCoinsHandler.ServeHTTP(w, r)
 		case ProviderServiceProofsProcedure:
 			providerServiceProofsHandler.ServeHTTP(w, r)
+		case ProviderServiceDirectoryProcedure:
+			providerServiceDirectoryHandler.ServeHTTP(w, r)
 		case ProviderServiceLineageProcedure:
 			providerServiceLineageHandler.ServeHTTP(w, r)
+		case ProviderServiceAdvanceProcedure:
+			providerServiceAdvanceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -309,6 +366,14 @@ func (UnimplementedProviderServiceHandler) Proofs(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Proofs is not implemented"))
 }
 
+func (UnimplementedProviderServiceHandler) Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Directory is not implemented"))
+}
+
 func (UnimplementedProviderServiceHandler) Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Lineage is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) Advance(context.Context, *connect.Request[api.AdvanceRequest]) (*connect.Response[api.AdvanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Advance is not implemented"))
 }
