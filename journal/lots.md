@@ -1,0 +1,48 @@
+# A coordinator of lots
+
+2027-01-10. Current.
+
+## The problem
+
+On fifteen shared machines, `robbed-two-sites` collapsed because a coordinator's leader ran out of its one goroutine: 11 µs a payment there, and 4.3 on a quiet machine,
+where it was full at 220,000 a second ([where the time goes](where-the-time-goes.md)). Watching the second site's questions was 18% of that, and the guards against flipped bits a quarter.
+A large cluster therefore needed many coordinators, and those cost more than the payments did. The aim was under 1 µs on that goroutine, and under 7 µs over all five replicas, which took 15.
+
+## How it is measured
+
+`BenchmarkPath` in `internal/coordinator` gives a leader and a follower every frame, entry and testimony of a steady load, and times decoding, the state machine and encoding.
+Each payment has a stamp and a question. It empties the caches between batches. It leaves out Raft, TLS and the disk. `peak` has 170,000 a second, 2 shards and 10 validators, and `peers` has 25,000, 40 and 60.
+Figures are ns a payment, on a 32-thread EPYC without IFMA.
+
+| step | leader's goroutine: `peak` | `peers` | connections' goroutines | follower | runs |
+|---|---|---|---|---|---|
+| before (d390b959) | 3,191; 3,169 | 5,933; 6,163 | | 407; 409 | five shared cores |
+| lots, one index, bitmaps (cfc08e86) | 1,437; 1,658; 1,643 | 2,979; 3,315; 4,635 | 429; 465; 453 | 380; 415; 422 | quiet machine |
+| one index for a bucket's outcomes (8a5eff75) | 1,390; 1,374; 1,499 | 3,106; 2,968; 3,187 | 461; 455; 483 | 392; 385; 409 | quiet, in turn with the row above |
+
+## The design
+
+**A lot is one validator's frame.** The goroutine that reads its connection decodes it, makes a request for each payment, sums it, finds its shards and checks its stamps (`lot.go`). No pool of workers was added:
+the frame is already on that goroutine and in its cache, a connection's frames keep their order, and a node on one thread gains no hand-over. The work goes by keys and owners that may change while the lot waits.
+So the lot names the ones that it used, and the leader does the work again if they are no longer its own. The simulator calls the same function from the loop.
+
+**A question is a mark.** The leader has one index (`pending.go`). A question that comes before its payment marks the tag's record, and the payment takes the mark with it. A frame of questions counts its marks, so
+one whose payments have all come is dropped unread. Before, each question was looked up again half a second later, when all of it had left the cache.
+
+**Votes are counted in words of 64 attempts** (`standing.go`). Decides and Resolves are drawn from those words. First attempts, retries and a predecessor's batches all go through the same code, and the log's bytes did not change.
+
+**Guards.** Each word of standings is kept twice, as each attempt's standing was. A request has one sum for its name, checked at each use, and one for its hashes, checked as they are dealt. Those take one multiplication for 16 bytes.
+A confirmed payment's hashes are no longer read once more as it leaves.
+
+**A live bucket** has two lists of names in the order of arrival, and one index, in 512 parts that each grow by themselves. It had four tables, and a put wrote three lines at random. An outcome is still which list has the name.
+
+## What was not built, and why
+
+- **Dealing hashes on the connections' goroutines.** Dealing takes the leader about 120 ns, and copying dealt columns would take about 40. But windows start parts of lots, owners change while lots wait, and with 40 shards a lot has
+  under two hashes for each. It would have needed a second way to make a batch.
+- **One sum for a whole lot.** A lot that starts in pieces, or leaves one retry behind, would be summed whole each time.
+- **A claim in the bucket at the Admit, in place of the map of admitted payments.** A prototype took a follower from 581 to 250 ns. It missed two payments with one tag in different buckets, which a restarted replica would not,
+  and to find those it must search every bucket that has claims: ten, if providers choose different expiries. So the map stays, and that gap cannot open. The prototype also trusted its index when a complete bucket lacked a payment.
+  Here that answer reads the tag's whole part, and checks it against its sum.
+
+**A wrong guess:** that one index for a bucket would save a follower 150 ns by itself. It saved almost nothing, since growing the index cost what the shorter searches gained.
