@@ -14,6 +14,6 @@ func main() {
 		Use:   "kestrel-lab",
 		Short: "Measure Kestrel and try to break it",
 	}
-	root.AddCommand(benchCommand(), faultsCommand(), simCommand(), chaosCommand(), drillCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand(), hostCommand())
+	root.AddCommand(benchCommand(), faultsCommand(), simCommand(), chaosCommand(), drillCommand(), bankCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand(), hostCommand())
 	cli.Main(root)
 }

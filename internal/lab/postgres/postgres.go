@@ -1,4 +1,4 @@
-// Package postgres gives a test real PostgreSQL servers of its own, on Unix sockets. It needs Linux.
+// Package postgres gives a test, or a program of the lab, real PostgreSQL servers of its own, on Unix sockets. It needs Linux.
 package postgres
 
 import (
@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,7 +23,7 @@ const (
 
 // A Group is a primary and its standbys, which end with the test. If there are any standbys, each commit waits for one.
 type Group struct {
-	t        testing.TB
+	t        Owner
 	Dir      string // which has the sockets
 	programs string
 	Primary  *Server
@@ -41,7 +40,7 @@ type Server struct {
 }
 
 // Start returns once the group can commit.
-func Start(t testing.TB, standbys int) *Group {
+func Start(t Owner, standbys int) *Group {
 	g := &Group{t: t}
 	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
 	if onPath, err := exec.LookPath("initdb"); err == nil && len(found) == 0 {
@@ -154,6 +153,9 @@ func (s *Server) data() string { return filepath.Join(s.group.Dir, fmt.Sprint(s.
 
 // Address names this server alone.
 func (s *Server) Address() string { return address(s.group.Dir, fmt.Sprint(s.port)) }
+
+// PID returns the id of the running server's first process.
+func (s *Server) PID() int { return s.process.Process.Pid }
 
 // Socket returns the path of the server's socket.
 func (s *Server) Socket() string { return filepath.Join(s.group.Dir, fmt.Sprint(".s.PGSQL.", s.port)) }
