@@ -24,6 +24,7 @@ const (
 	deviceTable   = 'x' // a device's address, as text → deviceRow
 	fenceTable    = 'f' // → fenceRow
 	heardTable    = 'H' // → heard
+	cutOffTable   = 'C' // a name → cutOffRow
 	addressTable  = 'A' // an address, as text → the name of its owner, if receipts may be delivered for it
 
 	unmarkedTable   = 'U' // → true, from a sale until the store saves the number of its next mark
@@ -102,7 +103,8 @@ type owner struct {
 	// KeysOnly is set for the default owner of a store that [RestoreKeys] made. Any owner that is added may have a past.
 	KeysOnly bool `json:"keys_only,omitempty"`
 	// Indexed says that addressTable has the owner's address.
-	Indexed bool `json:"indexed,omitempty"`
+	Indexed  bool     `json:"indexed,omitempty"`
+	Controls Controls `json:"controls,omitzero"`
 }
 
 func (a account) key(table byte, rest ...[]byte) []byte {

@@ -134,6 +134,9 @@ func (h handler) routes() http.Handler {
 	serves(mux, "AddOwners", h.addOwners)
 	serves(mux, "GetOwner", ofOwner(h, h.getOwner))
 	serves(mux, "ListOwners", h.listOwners)
+	serves(mux, "SetControls", ofOwner(h, h.setControls))
+	serves(mux, "CutOff", h.cutOff)
+	serves(mux, "ClosingBalances", h.closingBalances)
 	serves(mux, "MakeRequest", ofOwner(h, h.makeRequest))
 	serves(mux, "GetRequest", ofOwner(h, h.getRequest))
 	serves(mux, "Receive", ofOwner(h, h.receive))
@@ -202,9 +205,10 @@ func (h handler) addOwners(_ context.Context, in *walletapi.AddOwnersRequest) (*
 
 func (h handler) getOwner(_ context.Context, w *Wallet, _ *walletapi.GetOwnerRequest) (*walletapi.GetOwnerResponse, error) {
 	b, err := w.Balance()
+	controls, unread := w.Controls()
 	owner := h.ownerMessage(w)
-	owner.Balance = balanceMessage(b)
-	return &walletapi.GetOwnerResponse{Owner: owner}, err
+	owner.Balance, owner.Controls = balanceMessage(b), controlsMessage(controls)
+	return &walletapi.GetOwnerResponse{Owner: owner}, cmp.Or(err, unread)
 }
 
 func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) (*walletapi.ListOwnersResponse, error) {
@@ -251,8 +255,15 @@ func (h handler) receive(ctx context.Context, w *Wallet, in *walletapi.ReceiveRe
 	if err != nil {
 		return nil, invalid(err)
 	}
-	t, err := w.Take(ctx, h.cluster, r, h.keyed(in.Key, nil, WithReference(in.Reference), FromPayer(in.Payer), OneSiteUpTo(in.OneSiteUpTo))...)
+	options := h.keyed(in.Key, nil, WithReference(in.Reference), FromPayer(in.Payer), OneSiteUpTo(in.OneSiteUpTo))
+	if in.Refuse {
+		options = append(options, Refusing())
+	}
+	t, err := w.Take(ctx, h.cluster, r, options...)
 	out := &walletapi.ReceiveResponse{Verdict: walletapi.Verdict_VERDICT_ACCEPTED, Repeated: t.Repeated, Amount: r.Coin.Value, Request: requestMessage(t.Request), Mismatch: t.Mismatch}
+	if t.Mismatch != "" {
+		out.Coin = r.Coin.Append(nil)
+	}
 	if t.Doubtful {
 		out.Verdict = walletapi.Verdict_VERDICT_DOUBTFUL
 	} else if t.Mismatch != "" {

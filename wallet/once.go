@@ -46,6 +46,7 @@ type payOptions struct {
 	provider   string
 	unroutable error // why no new payment may go to its payees' providers
 	noSale     bool  // the coin that is taken is the wallet's own money, coming back
+	refusing   bool  // see [Refusing]
 	posted     bool  // see [Wallet.TakePosted]
 }
 

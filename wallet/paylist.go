@@ -370,8 +370,8 @@ func (r *listRun) begin(a account, c Cluster) error {
 		return err
 	} else if !used && r.options.giveUp {
 		return notFound(fmt.Errorf("no list has been begun under the key %q", r.key.Name))
-	} else if !used && r.unpayable != nil {
-		return r.unpayable
+	} else if err := cmp.Or(r.unpayable, a.checkNotFrozen()); !used && err != nil {
+		return err
 	}
 	var unpaid []*batch
 	var owed uint64

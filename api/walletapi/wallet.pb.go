@@ -244,7 +244,9 @@ type Owner struct {
 	// AddOwners found the owner there already.
 	Repeated bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// The address with this bank's name, so that payers' banks deliver their receipts here. It is empty unless the service takes those.
-	FullAddress   string `protobuf:"bytes,5,opt,name=full_address,json=fullAddress,proto3" json:"full_address,omitempty"`
+	FullAddress string `protobuf:"bytes,5,opt,name=full_address,json=fullAddress,proto3" json:"full_address,omitempty"`
+	// Only from GetOwner.
+	Controls      *Controls `protobuf:"bytes,6,opt,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *Owner) GetFullAddress() string {
 		return x.FullAddress
 	}
 	return ""
+}
+
+func (x *Owner) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
 }
 
 type Request struct {
@@ -1498,7 +1507,9 @@ type ReceiveRequest struct {
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	Payer     string `protobuf:"bytes,5,opt,name=payer,proto3" json:"payer,omitempty"`
 	// Take one site's word for a coin that is worth no more. A stolen validator can then pass off coins that do not exist.
-	OneSiteUpTo   uint64 `protobuf:"varint,6,opt,name=one_site_up_to,json=oneSiteUpTo,proto3" json:"one_site_up_to,omitempty"`
+	OneSiteUpTo uint64 `protobuf:"varint,6,opt,name=one_site_up_to,json=oneSiteUpTo,proto3" json:"one_site_up_to,omitempty"`
+	// Keep the coin only as owed back, whatever the owner's limit. It pays no request. Then return it with Refund.
+	Refuse        bool `protobuf:"varint,7,opt,name=refuse,proto3" json:"refuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1586,13 @@ func (x *ReceiveRequest) GetOneSiteUpTo() uint64 {
 	return 0
 }
 
+func (x *ReceiveRequest) GetRefuse() bool {
+	if x != nil {
+		return x.Refuse
+	}
+	return false
+}
+
 type ReceiveResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=kestrel.wallet.v1.Verdict" json:"verdict,omitempty"`
@@ -1582,8 +1600,10 @@ type ReceiveResponse struct {
 	Repeated bool   `protobuf:"varint,2,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Amount   uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// To whose address the coin was sent, if any.
-	Request       *Request `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	Mismatch      string   `protobuf:"bytes,5,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Request  *Request `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	Mismatch string   `protobuf:"bytes,5,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// The body of a coin that is owed back, for Refund.
+	Coin          []byte `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1671,13 @@ func (x *ReceiveResponse) GetMismatch() string {
 		return x.Mismatch
 	}
 	return ""
+}
+
+func (x *ReceiveResponse) GetCoin() []byte {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
 }
 
 type PayRequest struct {
@@ -5307,6 +5334,502 @@ func (x *DeliverResponse) GetTaken() []bool {
 	return nil
 }
 
+type Controls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It begins no payment. It still receives.
+	Frozen bool `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// It takes no receipt that would bring what it holds above this. Absent if there is no limit.
+	MaxHolding    *uint64 `protobuf:"varint,2,opt,name=max_holding,json=maxHolding,proto3,oneof" json:"max_holding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Controls) Reset() {
+	*x = Controls{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Controls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Controls) ProtoMessage() {}
+
+func (x *Controls) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Controls.ProtoReflect.Descriptor instead.
+func (*Controls) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *Controls) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Controls) GetMaxHolding() uint64 {
+	if x != nil && x.MaxHolding != nil {
+		return *x.MaxHolding
+	}
+	return 0
+}
+
+// SetControlsRequest leaves as it is whatever it does not name.
+type SetControlsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Owner      string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Frozen     *bool                  `protobuf:"varint,2,opt,name=frozen,proto3,oneof" json:"frozen,omitempty"`
+	MaxHolding *uint64                `protobuf:"varint,3,opt,name=max_holding,json=maxHolding,proto3,oneof" json:"max_holding,omitempty"`
+	// Lift the limit.
+	Unlimited     bool `protobuf:"varint,4,opt,name=unlimited,proto3" json:"unlimited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetControlsRequest) Reset() {
+	*x = SetControlsRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetControlsRequest) ProtoMessage() {}
+
+func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
+func (*SetControlsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *SetControlsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *SetControlsRequest) GetFrozen() bool {
+	if x != nil && x.Frozen != nil {
+		return *x.Frozen
+	}
+	return false
+}
+
+func (x *SetControlsRequest) GetMaxHolding() uint64 {
+	if x != nil && x.MaxHolding != nil {
+		return *x.MaxHolding
+	}
+	return 0
+}
+
+func (x *SetControlsRequest) GetUnlimited() bool {
+	if x != nil {
+		return x.Unlimited
+	}
+	return false
+}
+
+type SetControlsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As they now stand.
+	Controls      *Controls `protobuf:"bytes,1,opt,name=controls,proto3" json:"controls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetControlsResponse) Reset() {
+	*x = SetControlsResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetControlsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetControlsResponse) ProtoMessage() {}
+
+func (x *SetControlsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetControlsResponse.ProtoReflect.Descriptor instead.
+func (*SetControlsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *SetControlsResponse) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+type CutOffRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as the day's date.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOffRequest) Reset() {
+	*x = CutOffRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOffRequest) ProtoMessage() {}
+
+func (x *CutOffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOffRequest.ProtoReflect.Descriptor instead.
+func (*CutOffRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *CutOffRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type CutOffResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the feed's last line before the cut-off, or empty if it had none.
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// What had left its payers' balances, and was still to be delivered.
+	InTransit     []*InTransit `protobuf:"bytes,3,rep,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
+	Repeated      bool         `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOffResponse) Reset() {
+	*x = CutOffResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOffResponse) ProtoMessage() {}
+
+func (x *CutOffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOffResponse.ProtoReflect.Descriptor instead.
+func (*CutOffResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *CutOffResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *CutOffResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *CutOffResponse) GetInTransit() []*InTransit {
+	if x != nil {
+		return x.InTransit
+	}
+	return nil
+}
+
+func (x *CutOffResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+type InTransit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A provider's name, or a request's URL.
+	Destination   string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Receipts      int64  `protobuf:"varint,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Amount        uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InTransit) Reset() {
+	*x = InTransit{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InTransit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InTransit) ProtoMessage() {}
+
+func (x *InTransit) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InTransit.ProtoReflect.Descriptor instead.
+func (*InTransit) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *InTransit) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *InTransit) GetReceipts() int64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return 0
+}
+
+func (x *InTransit) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+type ClosingBalancesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the cut-off.
+	CutOff string `protobuf:"bytes,1,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The last name that an earlier call gave.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalancesRequest) Reset() {
+	*x = ClosingBalancesRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalancesRequest) ProtoMessage() {}
+
+func (x *ClosingBalancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalancesRequest.ProtoReflect.Descriptor instead.
+func (*ClosingBalancesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *ClosingBalancesRequest) GetCutOff() string {
+	if x != nil {
+		return x.CutOff
+	}
+	return ""
+}
+
+func (x *ClosingBalancesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ClosingBalancesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Balances      []*ClosingBalance      `protobuf:"bytes,1,rep,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalancesResponse) Reset() {
+	*x = ClosingBalancesResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalancesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalancesResponse) ProtoMessage() {}
+
+func (x *ClosingBalancesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalancesResponse.ProtoReflect.Descriptor instead.
+func (*ClosingBalancesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *ClosingBalancesResponse) GetBalances() []*ClosingBalance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+type ClosingBalance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Both spendable and reserved.
+	Held          uint64 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalance) Reset() {
+	*x = ClosingBalance{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalance) ProtoMessage() {}
+
+func (x *ClosingBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalance.ProtoReflect.Descriptor instead.
+func (*ClosingBalance) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *ClosingBalance) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ClosingBalance) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 var File_kestrel_wallet_v1_wallet_proto protoreflect.FileDescriptor
 
 const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
@@ -5319,13 +5842,14 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\amissing\x18\x04 \x01(\x04R\amissing\x12\x14\n" +
 	"\x05coins\x18\x05 \x01(\x03R\x05coins\x12)\n" +
 	"\x10pending_payments\x18\x06 \x01(\x03R\x0fpendingPayments\x12\x14\n" +
-	"\x05stale\x18\a \x01(\tR\x05stale\"\xaa\x01\n" +
+	"\x05stale\x18\a \x01(\tR\x05stale\"\xe3\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
 	"\abalance\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.BalanceR\abalance\x12\x1a\n" +
 	"\brepeated\x18\x04 \x01(\bR\brepeated\x12!\n" +
-	"\ffull_address\x18\x05 \x01(\tR\vfullAddress\"\xd6\x01\n" +
+	"\ffull_address\x18\x05 \x01(\tR\vfullAddress\x127\n" +
+	"\bcontrols\x18\x06 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"\xd6\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
@@ -5417,20 +5941,22 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\treference\x18\x02 \x01(\tR\treference\x12!\n" +
 	"\fwait_seconds\x18\x03 \x01(\x05R\vwaitSeconds\"J\n" +
 	"\x12GetRequestResponse\x124\n" +
-	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"\xab\x01\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"\xc3\x01\n" +
 	"\x0eReceiveRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\tR\areceipt\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x14\n" +
 	"\x05payer\x18\x05 \x01(\tR\x05payer\x12#\n" +
-	"\x0eone_site_up_to\x18\x06 \x01(\x04R\voneSiteUpTo\"\xcd\x01\n" +
+	"\x0eone_site_up_to\x18\x06 \x01(\x04R\voneSiteUpTo\x12\x16\n" +
+	"\x06refuse\x18\a \x01(\bR\x06refuse\"\xe1\x01\n" +
 	"\x0fReceiveResponse\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.kestrel.wallet.v1.VerdictR\averdict\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\bR\brepeated\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x124\n" +
 	"\arequest\x18\x04 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\x12\x1a\n" +
-	"\bmismatch\x18\x05 \x01(\tR\bmismatch\"\xcb\x01\n" +
+	"\bmismatch\x18\x05 \x01(\tR\bmismatch\x12\x12\n" +
+	"\x04coin\x18\x06 \x01(\fR\x04coin\"\xcb\x01\n" +
 	"\n" +
 	"PayRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
@@ -5676,7 +6202,42 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x12\x1a\n" +
 	"\breceipts\x18\x01 \x03(\tR\breceipts\"'\n" +
 	"\x0fDeliverResponse\x12\x14\n" +
-	"\x05taken\x18\x01 \x03(\bR\x05taken*\x81\x01\n" +
+	"\x05taken\x18\x01 \x03(\bR\x05taken\"X\n" +
+	"\bControls\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12$\n" +
+	"\vmax_holding\x18\x02 \x01(\x04H\x00R\n" +
+	"maxHolding\x88\x01\x01B\x0e\n" +
+	"\f_max_holding\"\xa6\x01\n" +
+	"\x12SetControlsRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
+	"\x06frozen\x18\x02 \x01(\bH\x00R\x06frozen\x88\x01\x01\x12$\n" +
+	"\vmax_holding\x18\x03 \x01(\x04H\x01R\n" +
+	"maxHolding\x88\x01\x01\x12\x1c\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimitedB\t\n" +
+	"\a_frozenB\x0e\n" +
+	"\f_max_holding\"N\n" +
+	"\x13SetControlsResponse\x127\n" +
+	"\bcontrols\x18\x01 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"#\n" +
+	"\rCutOffRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb1\x01\n" +
+	"\x0eCutOffResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12;\n" +
+	"\n" +
+	"in_transit\x18\x03 \x03(\v2\x1c.kestrel.wallet.v1.InTransitR\tinTransit\x12\x1a\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\"a\n" +
+	"\tInTransit\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x1a\n" +
+	"\breceipts\x18\x02 \x01(\x03R\breceipts\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"G\n" +
+	"\x16ClosingBalancesRequest\x12\x17\n" +
+	"\acut_off\x18\x01 \x01(\tR\x06cutOff\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"X\n" +
+	"\x17ClosingBalancesResponse\x12=\n" +
+	"\bbalances\x18\x01 \x03(\v2!.kestrel.wallet.v1.ClosingBalanceR\bbalances\":\n" +
+	"\x0eClosingBalance\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x04R\x04held*\x81\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_CONFIRMED\x10\x01\x12\x12\n" +
@@ -5688,12 +6249,13 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_MISMATCH\x10\x02\x12\x14\n" +
-	"\x10VERDICT_DOUBTFUL\x10\x032\xd9\x15\n" +
+	"\x10VERDICT_DOUBTFUL\x10\x032\xf0\x17\n" +
 	"\rWalletService\x12V\n" +
 	"\tAddOwners\x12#.kestrel.wallet.v1.AddOwnersRequest\x1a$.kestrel.wallet.v1.AddOwnersResponse\x12S\n" +
 	"\bGetOwner\x12\".kestrel.wallet.v1.GetOwnerRequest\x1a#.kestrel.wallet.v1.GetOwnerResponse\x12Y\n" +
 	"\n" +
 	"ListOwners\x12$.kestrel.wallet.v1.ListOwnersRequest\x1a%.kestrel.wallet.v1.ListOwnersResponse\x12\\\n" +
+	"\vSetControls\x12%.kestrel.wallet.v1.SetControlsRequest\x1a&.kestrel.wallet.v1.SetControlsResponse\x12\\\n" +
 	"\vMakeRequest\x12%.kestrel.wallet.v1.MakeRequestRequest\x1a&.kestrel.wallet.v1.MakeRequestResponse\x12Y\n" +
 	"\n" +
 	"GetRequest\x12$.kestrel.wallet.v1.GetRequestRequest\x1a%.kestrel.wallet.v1.GetRequestResponse\x12P\n" +
@@ -5715,7 +6277,9 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aCapture\x12!.kestrel.wallet.v1.CaptureRequest\x1a\".kestrel.wallet.v1.CaptureResponse\x12P\n" +
 	"\aReclaim\x12!.kestrel.wallet.v1.ReclaimRequest\x1a\".kestrel.wallet.v1.ReclaimResponse\x12V\n" +
 	"\tStatement\x12#.kestrel.wallet.v1.StatementRequest\x1a$.kestrel.wallet.v1.StatementResponse\x12G\n" +
-	"\x04Feed\x12\x1e.kestrel.wallet.v1.FeedRequest\x1a\x1f.kestrel.wallet.v1.FeedResponse\x12P\n" +
+	"\x04Feed\x12\x1e.kestrel.wallet.v1.FeedRequest\x1a\x1f.kestrel.wallet.v1.FeedResponse\x12M\n" +
+	"\x06CutOff\x12 .kestrel.wallet.v1.CutOffRequest\x1a!.kestrel.wallet.v1.CutOffResponse\x12h\n" +
+	"\x0fClosingBalances\x12).kestrel.wallet.v1.ClosingBalancesRequest\x1a*.kestrel.wallet.v1.ClosingBalancesResponse\x12P\n" +
 	"\aGetBook\x12!.kestrel.wallet.v1.GetBookRequest\x1a\".kestrel.wallet.v1.GetBookResponse\x12_\n" +
 	"\fPrepareOrder\x12&.kestrel.wallet.v1.PrepareOrderRequest\x1a'.kestrel.wallet.v1.PrepareOrderResponse\x12\\\n" +
 	"\vSubmitOrder\x12%.kestrel.wallet.v1.SubmitOrderRequest\x1a&.kestrel.wallet.v1.SubmitOrderResponse\x12Y\n" +
@@ -5742,7 +6306,7 @@ func file_kestrel_wallet_v1_wallet_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_wallet_v1_wallet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(State)(0),                       // 0: kestrel.wallet.v1.State
 	(Verdict)(0),                     // 1: kestrel.wallet.v1.Verdict
@@ -5829,145 +6393,165 @@ var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(*Delivery)(nil),                 // 82: kestrel.wallet.v1.Delivery
 	(*DeliverRequest)(nil),           // 83: kestrel.wallet.v1.DeliverRequest
 	(*DeliverResponse)(nil),          // 84: kestrel.wallet.v1.DeliverResponse
-	(*timestamppb.Timestamp)(nil),    // 85: google.protobuf.Timestamp
+	(*Controls)(nil),                 // 85: kestrel.wallet.v1.Controls
+	(*SetControlsRequest)(nil),       // 86: kestrel.wallet.v1.SetControlsRequest
+	(*SetControlsResponse)(nil),      // 87: kestrel.wallet.v1.SetControlsResponse
+	(*CutOffRequest)(nil),            // 88: kestrel.wallet.v1.CutOffRequest
+	(*CutOffResponse)(nil),           // 89: kestrel.wallet.v1.CutOffResponse
+	(*InTransit)(nil),                // 90: kestrel.wallet.v1.InTransit
+	(*ClosingBalancesRequest)(nil),   // 91: kestrel.wallet.v1.ClosingBalancesRequest
+	(*ClosingBalancesResponse)(nil),  // 92: kestrel.wallet.v1.ClosingBalancesResponse
+	(*ClosingBalance)(nil),           // 93: kestrel.wallet.v1.ClosingBalance
+	(*timestamppb.Timestamp)(nil),    // 94: google.protobuf.Timestamp
 }
 var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
-	2,  // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
-	85, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
-	0,  // 2: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
-	85, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
-	5,  // 4: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
-	8,  // 5: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
-	0,  // 6: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
-	85, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
-	85, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
-	5,  // 9: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
-	3,  // 10: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	3,  // 11: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
-	3,  // 12: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	85, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
-	4,  // 14: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
-	4,  // 15: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
-	1,  // 16: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
-	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
-	85, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
-	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
-	5,  // 21: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
-	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
-	5,  // 25: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 26: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 27: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	85, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 30: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
-	9,  // 31: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
-	5,  // 32: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
-	4,  // 33: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
-	10, // 34: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	85, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 36: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
-	5,  // 37: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
-	45, // 39: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	85, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
-	53, // 41: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	85, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
-	56, // 43: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
-	50, // 44: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 45: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	5,  // 46: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	85, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 49: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	85, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	85, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
-	5,  // 52: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 53: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	6,  // 54: kestrel.wallet.v1.CallError.detail:type_name -> kestrel.wallet.v1.Failure
-	23, // 55: kestrel.wallet.v1.PayManyRequest.calls:type_name -> kestrel.wallet.v1.PayRequest
-	76, // 56: kestrel.wallet.v1.PayManyResponse.answers:type_name -> kestrel.wallet.v1.PayAnswer
-	24, // 57: kestrel.wallet.v1.PayAnswer.response:type_name -> kestrel.wallet.v1.PayResponse
-	73, // 58: kestrel.wallet.v1.PayAnswer.error:type_name -> kestrel.wallet.v1.CallError
-	21, // 59: kestrel.wallet.v1.ReceiveManyRequest.calls:type_name -> kestrel.wallet.v1.ReceiveRequest
-	79, // 60: kestrel.wallet.v1.ReceiveManyResponse.answers:type_name -> kestrel.wallet.v1.ReceiveAnswer
-	22, // 61: kestrel.wallet.v1.ReceiveAnswer.response:type_name -> kestrel.wallet.v1.ReceiveResponse
-	73, // 62: kestrel.wallet.v1.ReceiveAnswer.error:type_name -> kestrel.wallet.v1.CallError
-	82, // 63: kestrel.wallet.v1.ListDeliveriesResponse.deliveries:type_name -> kestrel.wallet.v1.Delivery
-	85, // 64: kestrel.wallet.v1.Delivery.saved:type_name -> google.protobuf.Timestamp
-	11, // 65: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 66: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 67: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 68: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 69: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 70: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	77, // 71: kestrel.wallet.v1.WalletService.ReceiveMany:input_type -> kestrel.wallet.v1.ReceiveManyRequest
-	23, // 72: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	74, // 73: kestrel.wallet.v1.WalletService.PayMany:input_type -> kestrel.wallet.v1.PayManyRequest
-	25, // 74: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 75: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 76: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 77: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 78: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	80, // 79: kestrel.wallet.v1.WalletService.ListDeliveries:input_type -> kestrel.wallet.v1.ListDeliveriesRequest
-	59, // 80: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 81: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 82: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 83: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 84: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 85: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 86: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 87: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 88: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 89: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 90: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 91: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 92: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 93: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 94: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 95: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 96: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	83, // 97: kestrel.wallet.v1.DeliveryService.Deliver:input_type -> kestrel.wallet.v1.DeliverRequest
-	12, // 98: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 99: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 100: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 101: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 102: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 103: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	78, // 104: kestrel.wallet.v1.WalletService.ReceiveMany:output_type -> kestrel.wallet.v1.ReceiveManyResponse
-	24, // 105: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	75, // 106: kestrel.wallet.v1.WalletService.PayMany:output_type -> kestrel.wallet.v1.PayManyResponse
-	26, // 107: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 108: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 109: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 110: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 111: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	81, // 112: kestrel.wallet.v1.WalletService.ListDeliveries:output_type -> kestrel.wallet.v1.ListDeliveriesResponse
-	60, // 113: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 114: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 115: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 116: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 117: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 118: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 119: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 120: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 121: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 122: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 123: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 124: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 125: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 126: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 127: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 128: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 129: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	84, // 130: kestrel.wallet.v1.DeliveryService.Deliver:output_type -> kestrel.wallet.v1.DeliverResponse
-	98, // [98:131] is the sub-list for method output_type
-	65, // [65:98] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	2,   // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
+	85,  // 1: kestrel.wallet.v1.Owner.controls:type_name -> kestrel.wallet.v1.Controls
+	94,  // 2: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
+	0,   // 3: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
+	94,  // 4: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
+	5,   // 5: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
+	8,   // 6: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
+	0,   // 7: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
+	94,  // 8: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
+	94,  // 9: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
+	5,   // 10: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
+	3,   // 11: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
+	3,   // 12: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
+	3,   // 13: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
+	94,  // 14: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
+	4,   // 15: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
+	4,   // 16: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
+	1,   // 17: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
+	4,   // 18: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
+	94,  // 19: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,   // 20: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 21: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,   // 22: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 23: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,   // 24: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
+	8,   // 25: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
+	5,   // 26: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 27: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 28: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 29: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	94,  // 30: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	9,   // 31: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
+	9,   // 32: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
+	5,   // 33: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
+	4,   // 34: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
+	10,  // 35: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
+	94,  // 36: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,   // 37: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
+	5,   // 38: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 39: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	45,  // 40: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
+	94,  // 41: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53,  // 42: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	94,  // 43: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56,  // 44: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50,  // 45: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50,  // 46: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	5,   // 47: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 48: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	94,  // 49: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,   // 50: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 51: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	94,  // 52: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,   // 53: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 54: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	6,   // 55: kestrel.wallet.v1.CallError.detail:type_name -> kestrel.wallet.v1.Failure
+	23,  // 56: kestrel.wallet.v1.PayManyRequest.calls:type_name -> kestrel.wallet.v1.PayRequest
+	76,  // 57: kestrel.wallet.v1.PayManyResponse.answers:type_name -> kestrel.wallet.v1.PayAnswer
+	24,  // 58: kestrel.wallet.v1.PayAnswer.response:type_name -> kestrel.wallet.v1.PayResponse
+	73,  // 59: kestrel.wallet.v1.PayAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	21,  // 60: kestrel.wallet.v1.ReceiveManyRequest.calls:type_name -> kestrel.wallet.v1.ReceiveRequest
+	79,  // 61: kestrel.wallet.v1.ReceiveManyResponse.answers:type_name -> kestrel.wallet.v1.ReceiveAnswer
+	22,  // 62: kestrel.wallet.v1.ReceiveAnswer.response:type_name -> kestrel.wallet.v1.ReceiveResponse
+	73,  // 63: kestrel.wallet.v1.ReceiveAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	82,  // 64: kestrel.wallet.v1.ListDeliveriesResponse.deliveries:type_name -> kestrel.wallet.v1.Delivery
+	94,  // 65: kestrel.wallet.v1.Delivery.saved:type_name -> google.protobuf.Timestamp
+	85,  // 66: kestrel.wallet.v1.SetControlsResponse.controls:type_name -> kestrel.wallet.v1.Controls
+	94,  // 67: kestrel.wallet.v1.CutOffResponse.time:type_name -> google.protobuf.Timestamp
+	90,  // 68: kestrel.wallet.v1.CutOffResponse.in_transit:type_name -> kestrel.wallet.v1.InTransit
+	93,  // 69: kestrel.wallet.v1.ClosingBalancesResponse.balances:type_name -> kestrel.wallet.v1.ClosingBalance
+	11,  // 70: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13,  // 71: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15,  // 72: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	86,  // 73: kestrel.wallet.v1.WalletService.SetControls:input_type -> kestrel.wallet.v1.SetControlsRequest
+	17,  // 74: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19,  // 75: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21,  // 76: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	77,  // 77: kestrel.wallet.v1.WalletService.ReceiveMany:input_type -> kestrel.wallet.v1.ReceiveManyRequest
+	23,  // 78: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	74,  // 79: kestrel.wallet.v1.WalletService.PayMany:input_type -> kestrel.wallet.v1.PayManyRequest
+	25,  // 80: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27,  // 81: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29,  // 82: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31,  // 83: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33,  // 84: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	80,  // 85: kestrel.wallet.v1.WalletService.ListDeliveries:input_type -> kestrel.wallet.v1.ListDeliveriesRequest
+	59,  // 86: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61,  // 87: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63,  // 88: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65,  // 89: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67,  // 90: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69,  // 91: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35,  // 92: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37,  // 93: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	88,  // 94: kestrel.wallet.v1.WalletService.CutOff:input_type -> kestrel.wallet.v1.CutOffRequest
+	91,  // 95: kestrel.wallet.v1.WalletService.ClosingBalances:input_type -> kestrel.wallet.v1.ClosingBalancesRequest
+	39,  // 96: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41,  // 97: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43,  // 98: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46,  // 99: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71,  // 100: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51,  // 101: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54,  // 102: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48,  // 103: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57,  // 104: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	83,  // 105: kestrel.wallet.v1.DeliveryService.Deliver:input_type -> kestrel.wallet.v1.DeliverRequest
+	12,  // 106: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14,  // 107: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16,  // 108: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	87,  // 109: kestrel.wallet.v1.WalletService.SetControls:output_type -> kestrel.wallet.v1.SetControlsResponse
+	18,  // 110: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20,  // 111: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22,  // 112: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	78,  // 113: kestrel.wallet.v1.WalletService.ReceiveMany:output_type -> kestrel.wallet.v1.ReceiveManyResponse
+	24,  // 114: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	75,  // 115: kestrel.wallet.v1.WalletService.PayMany:output_type -> kestrel.wallet.v1.PayManyResponse
+	26,  // 116: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28,  // 117: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30,  // 118: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32,  // 119: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34,  // 120: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	81,  // 121: kestrel.wallet.v1.WalletService.ListDeliveries:output_type -> kestrel.wallet.v1.ListDeliveriesResponse
+	60,  // 122: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62,  // 123: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64,  // 124: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66,  // 125: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68,  // 126: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70,  // 127: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36,  // 128: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38,  // 129: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	89,  // 130: kestrel.wallet.v1.WalletService.CutOff:output_type -> kestrel.wallet.v1.CutOffResponse
+	92,  // 131: kestrel.wallet.v1.WalletService.ClosingBalances:output_type -> kestrel.wallet.v1.ClosingBalancesResponse
+	40,  // 132: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42,  // 133: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44,  // 134: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47,  // 135: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72,  // 136: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52,  // 137: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55,  // 138: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49,  // 139: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58,  // 140: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	84,  // 141: kestrel.wallet.v1.DeliveryService.Deliver:output_type -> kestrel.wallet.v1.DeliverResponse
+	106, // [106:142] is the sub-list for method output_type
+	70,  // [70:106] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -5982,13 +6566,15 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[61].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[63].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[65].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[83].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_wallet_v1_wallet_proto_rawDesc), len(file_kestrel_wallet_v1_wallet_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   83,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -42,6 +42,9 @@ const (
 	// WalletServiceListOwnersProcedure is the fully-qualified name of the WalletService's ListOwners
 	// RPC.
 	WalletServiceListOwnersProcedure = "/kestrel.wallet.v1.WalletService/ListOwners"
+	// WalletServiceSetControlsProcedure is the fully-qualified name of the WalletService's SetControls
+	// RPC.
+	WalletServiceSetControlsProcedure = "/kestrel.wallet.v1.WalletService/SetControls"
 	// WalletServiceMakeRequestProcedure is the fully-qualified name of the WalletService's MakeRequest
 	// RPC.
 	WalletServiceMakeRequestProcedure = "/kestrel.wallet.v1.WalletService/MakeRequest"
@@ -88,6 +91,11 @@ const (
 	WalletServiceStatementProcedure = "/kestrel.wallet.v1.WalletService/Statement"
 	// WalletServiceFeedProcedure is the fully-qualified name of the WalletService's Feed RPC.
 	WalletServiceFeedProcedure = "/kestrel.wallet.v1.WalletService/Feed"
+	// WalletServiceCutOffProcedure is the fully-qualified name of the WalletService's CutOff RPC.
+	WalletServiceCutOffProcedure = "/kestrel.wallet.v1.WalletService/CutOff"
+	// WalletServiceClosingBalancesProcedure is the fully-qualified name of the WalletService's
+	// ClosingBalances RPC.
+	WalletServiceClosingBalancesProcedure = "/kestrel.wallet.v1.WalletService/ClosingBalances"
 	// WalletServiceGetBookProcedure is the fully-qualified name of the WalletService's GetBook RPC.
 	WalletServiceGetBookProcedure = "/kestrel.wallet.v1.WalletService/GetBook"
 	// WalletServicePrepareOrderProcedure is the fully-qualified name of the WalletService's
@@ -122,6 +130,8 @@ type WalletServiceClient interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
+	// SetControls freezes or thaws an owner, and limits what it may hold.
+	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
 	// GetRequest gives a request, and can wait for it to be paid.
@@ -161,6 +171,10 @@ type WalletServiceClient interface {
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
+	// CutOff closes the books as of one moment. The name stands for that moment for good, and a repeat returns it.
+	CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error)
+	// ClosingBalances gives what up to 10,000 owners held at a cut-off, in order of their names.
+	ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
 	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
@@ -207,6 +221,12 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WalletServiceListOwnersProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("ListOwners")),
+			connect.WithClientOptions(opts...),
+		),
+		setControls: connect.NewClient[walletapi.SetControlsRequest, walletapi.SetControlsResponse](
+			httpClient,
+			baseURL+WalletServiceSetControlsProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("SetControls")),
 			connect.WithClientOptions(opts...),
 		),
 		makeRequest: connect.NewClient[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse](
@@ -329,6 +349,18 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("Feed")),
 			connect.WithClientOptions(opts...),
 		),
+		cutOff: connect.NewClient[walletapi.CutOffRequest, walletapi.CutOffResponse](
+			httpClient,
+			baseURL+WalletServiceCutOffProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("CutOff")),
+			connect.WithClientOptions(opts...),
+		),
+		closingBalances: connect.NewClient[walletapi.ClosingBalancesRequest, walletapi.ClosingBalancesResponse](
+			httpClient,
+			baseURL+WalletServiceClosingBalancesProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ClosingBalances")),
+			connect.WithClientOptions(opts...),
+		),
 		getBook: connect.NewClient[walletapi.GetBookRequest, walletapi.GetBookResponse](
 			httpClient,
 			baseURL+WalletServiceGetBookProcedure,
@@ -391,6 +423,7 @@ type walletServiceClient struct {
 	addOwners        *connect.Client[walletapi.AddOwnersRequest, walletapi.AddOwnersResponse]
 	getOwner         *connect.Client[walletapi.GetOwnerRequest, walletapi.GetOwnerResponse]
 	listOwners       *connect.Client[walletapi.ListOwnersRequest, walletapi.ListOwnersResponse]
+	setControls      *connect.Client[walletapi.SetControlsRequest, walletapi.SetControlsResponse]
 	makeRequest      *connect.Client[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse]
 	getRequest       *connect.Client[walletapi.GetRequestRequest, walletapi.GetRequestResponse]
 	receive          *connect.Client[walletapi.ReceiveRequest, walletapi.ReceiveResponse]
@@ -411,6 +444,8 @@ type walletServiceClient struct {
 	reclaim          *connect.Client[walletapi.ReclaimRequest, walletapi.ReclaimResponse]
 	statement        *connect.Client[walletapi.StatementRequest, walletapi.StatementResponse]
 	feed             *connect.Client[walletapi.FeedRequest, walletapi.FeedResponse]
+	cutOff           *connect.Client[walletapi.CutOffRequest, walletapi.CutOffResponse]
+	closingBalances  *connect.Client[walletapi.ClosingBalancesRequest, walletapi.ClosingBalancesResponse]
 	getBook          *connect.Client[walletapi.GetBookRequest, walletapi.GetBookResponse]
 	prepareOrder     *connect.Client[walletapi.PrepareOrderRequest, walletapi.PrepareOrderResponse]
 	submitOrder      *connect.Client[walletapi.SubmitOrderRequest, walletapi.SubmitOrderResponse]
@@ -435,6 +470,11 @@ func (c *walletServiceClient) GetOwner(ctx context.Context, req *connect.Request
 // ListOwners calls kestrel.wallet.v1.WalletService.ListOwners.
 func (c *walletServiceClient) ListOwners(ctx context.Context, req *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error) {
 	return c.listOwners.CallUnary(ctx, req)
+}
+
+// SetControls calls kestrel.wallet.v1.WalletService.SetControls.
+func (c *walletServiceClient) SetControls(ctx context.Context, req *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error) {
+	return c.setControls.CallUnary(ctx, req)
 }
 
 // MakeRequest calls kestrel.wallet.v1.WalletService.MakeRequest.
@@ -537,6 +577,16 @@ func (c *walletServiceClient) Feed(ctx context.Context, req *connect.Request[wal
 	return c.feed.CallUnary(ctx, req)
 }
 
+// CutOff calls kestrel.wallet.v1.WalletService.CutOff.
+func (c *walletServiceClient) CutOff(ctx context.Context, req *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error) {
+	return c.cutOff.CallUnary(ctx, req)
+}
+
+// ClosingBalances calls kestrel.wallet.v1.WalletService.ClosingBalances.
+func (c *walletServiceClient) ClosingBalances(ctx context.Context, req *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error) {
+	return c.closingBalances.CallUnary(ctx, req)
+}
+
 // GetBook calls kestrel.wallet.v1.WalletService.GetBook.
 func (c *walletServiceClient) GetBook(ctx context.Context, req *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error) {
 	return c.getBook.CallUnary(ctx, req)
@@ -590,6 +640,8 @@ type WalletServiceHandler interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
+	// SetControls freezes or thaws an owner, and limits what it may hold.
+	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
 	// GetRequest gives a request, and can wait for it to be paid.
@@ -629,6 +681,10 @@ type WalletServiceHandler interface {
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
+	// CutOff closes the books as of one moment. The name stands for that moment for good, and a repeat returns it.
+	CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error)
+	// ClosingBalances gives what up to 10,000 owners held at a cut-off, in order of their names.
+	ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
 	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
@@ -671,6 +727,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		WalletServiceListOwnersProcedure,
 		svc.ListOwners,
 		connect.WithSchema(walletServiceMethods.ByName("ListOwners")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceSetControlsHandler := connect.NewUnaryHandler(
+		WalletServiceSetControlsProcedure,
+		svc.SetControls,
+		connect.WithSchema(walletServiceMethods.ByName("SetControls")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceMakeRequestHandler := connect.NewUnaryHandler(
@@ -793,6 +855,18 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("Feed")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceCutOffHandler := connect.NewUnaryHandler(
+		WalletServiceCutOffProcedure,
+		svc.CutOff,
+		connect.WithSchema(walletServiceMethods.ByName("CutOff")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceClosingBalancesHandler := connect.NewUnaryHandler(
+		WalletServiceClosingBalancesProcedure,
+		svc.ClosingBalances,
+		connect.WithSchema(walletServiceMethods.ByName("ClosingBalances")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServiceGetBookHandler := connect.NewUnaryHandler(
 		WalletServiceGetBookProcedure,
 		svc.GetBook,
@@ -855,6 +929,8 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetOwnerHandler.ServeHTTP(w, r)
 		case WalletServiceListOwnersProcedure:
 			walletServiceListOwnersHandler.ServeHTTP(w, r)
+		case WalletServiceSetControlsProcedure:
+			walletServiceSetControlsHandler.ServeHTTP(w, r)
 		case WalletServiceMakeRequestProcedure:
 			walletServiceMakeRequestHandler.ServeHTTP(w, r)
 		case WalletServiceGetRequestProcedure:
@@ -895,6 +971,10 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceStatementHandler.ServeHTTP(w, r)
 		case WalletServiceFeedProcedure:
 			walletServiceFeedHandler.ServeHTTP(w, r)
+		case WalletServiceCutOffProcedure:
+			walletServiceCutOffHandler.ServeHTTP(w, r)
+		case WalletServiceClosingBalancesProcedure:
+			walletServiceClosingBalancesHandler.ServeHTTP(w, r)
 		case WalletServiceGetBookProcedure:
 			walletServiceGetBookHandler.ServeHTTP(w, r)
 		case WalletServicePrepareOrderProcedure:
@@ -932,6 +1012,10 @@ func (UnimplementedWalletServiceHandler) GetOwner(context.Context, *connect.Requ
 
 func (UnimplementedWalletServiceHandler) ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListOwners is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.SetControls is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error) {
@@ -1012,6 +1096,14 @@ func (UnimplementedWalletServiceHandler) Statement(context.Context, *connect.Req
 
 func (UnimplementedWalletServiceHandler) Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Feed is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.CutOff is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ClosingBalances is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error) {

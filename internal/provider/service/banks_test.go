@@ -54,7 +54,7 @@ type testBank struct {
 // newBank has some owners, and 1,000,000 in its default wallet. It is not serving yet.
 func (c *country) newBank(name string, owners ...string) (b *testBank, addresses []string) {
 	b = &testBank{country: c, credential: must(c.authority.Issue(protocol.Provider, name)), path: filepath.Join(c.t.TempDir(), "w"), stop: func() {}}
-	w := must(wallet.OpenOrCreate(b.path, money.Network{}, payee))
+	w := must(wallet.OpenOrCreate(b.path, money.Network{}, money.GenerateKey().Owner()))
 	defer w.Close()
 	must(w.Receive(c.t.Context(), obliging{}, wallet.Receipt{Coin: money.Coin{Payment: money.Ref{}.ID(money.Network{}), Output: money.Output{Owner: w.Address(), Value: 1_000_000}}}))
 	b.token = grant(w, "core", wallet.RolePay, 1_000_000)

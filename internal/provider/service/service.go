@@ -70,6 +70,7 @@ var (
 		"Pay": {small, payers}, "Refund": {small, payers}, "Receive": {small, payers}, "Cancel": {small, payers}, "MakeRequest": {small, payers},
 		"PayList": {large, payers}, "AddOwners": {large, payers}, "PrepareOrder": {large, payers}, "SubmitOrder": {large, payers}, "ListOrders": {large, payers},
 		"PayMany": {many, payers}, "ReceiveMany": {many, payers}, "ListDeliveries": {pages, readers},
+		"SetControls": {small, payers}, "CutOff": {large, payers}, "ClosingBalances": {pages, readers},
 		"Sign": {small, payers}, "Reserve": {small, payers}, "TakeToken": {small, payers}, "Capture": {small, payers},
 		"Reclaim": {pages, payers}, "Prove": {pages, payers}, "RecoverAuthority": {large, payers},
 		"GetOwner": {small, readers}, "GetRequest": {small, readers}, "GetPayment": {small, readers},
