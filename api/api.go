@@ -30,8 +30,12 @@ const (
 // MaxResponseBytes is the longest answer that a validator writes in protobuf, and that a client of any release reads.
 const MaxResponseBytes = 1 << 20
 
-// HeartbeatInterval is the longest that a live server leaves a stream silent.
-const HeartbeatInterval = 100 * time.Millisecond
+// The longest that a live server leaves a stream silent.
+const (
+	HeartbeatInterval      = 100 * time.Millisecond
+	QuietHeartbeatInterval = 250 * time.Millisecond // if the stream is quiet, and has something unanswered
+	IdleHeartbeatInterval  = 5 * time.Second        // if it is quiet, and has nothing
+)
 
 // ClockLeadHeader comes with an answer to Info whose time is ahead of the host's clock, and says by how many seconds.
 // It is not a field of the answer, since clients compare the sites' answers, even in the fields that they do not know.

@@ -967,6 +967,116 @@ func (x *SubmitResponse) GetId() string {
 	return ""
 }
 
+// A request has payments or refs, and not both.
+type SubmitManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical bytes of signed payments.
+	Payments [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	// As in SubmitStreamRequest.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Asks what becomes of payments that are being sent to another site. An answer is as from Outcomes, but
+	// "undecided" comes only after half a second.
+	Refs          []*Ref `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitManyRequest) Reset() {
+	*x = SubmitManyRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitManyRequest) ProtoMessage() {}
+
+func (x *SubmitManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitManyRequest.ProtoReflect.Descriptor instead.
+func (*SubmitManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SubmitManyRequest) GetPayments() [][]byte {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *SubmitManyRequest) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *SubmitManyRequest) GetRefs() []*Ref {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+type SubmitManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each payment or reference, in order.
+	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitManyResponse) Reset() {
+	*x = SubmitManyResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitManyResponse) ProtoMessage() {}
+
+func (x *SubmitManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitManyResponse.ProtoReflect.Descriptor instead.
+func (*SubmitManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SubmitManyResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical bytes. A stream's payments are numbered from 0, in the order sent.
@@ -980,14 +1090,17 @@ type SubmitStreamRequest struct {
 	// Asks what becomes of payments that were sent to another site. Each takes 40 bytes: the expiry as eight, big-endian, and the digest.
 	// They are numbered and answered like payments, and a message has only one sort. An answer is as from Outcomes, but
 	// "undecided" comes only after half a second. Send none until a response has had takes_refs.
-	Refs          []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	// Asks for few heartbeats, until a message comes without this. On a quiet stream, a message
+	// without this, or with no payments or refs, gets a response at once.
+	Quiet         bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1112,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1125,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitStreamRequest) GetPayments() [][]byte {
@@ -1043,6 +1156,13 @@ func (x *SubmitStreamRequest) GetRefs() []byte {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
 type SubmitStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,14 +1178,22 @@ type SubmitStreamResponse struct {
 	TakesRefs bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
 	// While the cluster is short of room: how many payments, not counting refs, the stream may have carried in all.
 	// Keep further ones until a later response allows them, or they may be refused. 0 is no bound.
-	Credit        uint64 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint64 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The validator takes quiet, and gives the fields below.
+	TakesQuiet bool `protobuf:"varint,7,opt,name=takes_quiet,json=takesQuiet,proto3" json:"takes_quiet,omitempty"`
+	// The next response may take 250 ms while anything is unanswered, and otherwise 5 s.
+	Quiet bool `protobuf:"varint,8,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// As in InfoResponse, or 0 if Info has more to say. A quiet stream gets a response as soon as it changes. Until it does, nobody need call Info.
+	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in InfoResponse.
+	ServerTime    int64 `protobuf:"varint,10,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1205,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1218,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitStreamResponse) GetNumbers() []uint64 {
@@ -1135,6 +1263,34 @@ func (x *SubmitStreamResponse) GetCredit() uint64 {
 	return 0
 }
 
+func (x *SubmitStreamResponse) GetTakesQuiet() bool {
+	if x != nil {
+		return x.TakesQuiet
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetServerTime() int64 {
+	if x != nil {
+		return x.ServerTime
+	}
+	return 0
+}
+
 // Ref names a payment. The server derives the id from it.
 type Ref struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1148,7 +1304,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1316,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1329,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ref) GetExpiry() int64 {
@@ -1201,7 +1357,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1369,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1382,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutcomesRequest) GetRefs() []*Ref {
@@ -1257,7 +1413,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1425,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1438,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomesResponse) GetOutcomes() []*Outcome {
@@ -1316,7 +1472,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1484,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1497,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetAnswer() Answer {
@@ -1376,7 +1532,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1544,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1557,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Coin) GetPayment() string {
@@ -1457,7 +1613,7 @@ type CoinsRequest struct {
 
 func (x *CoinsRequest) Reset() {
 	*x = CoinsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1625,7 @@ func (x *CoinsRequest) String() string {
 func (*CoinsRequest) ProtoMessage() {}
 
 func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1638,7 @@ func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsRequest.ProtoReflect.Descriptor instead.
 func (*CoinsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CoinsRequest) GetCoins() []*Coin {
@@ -1511,7 +1667,7 @@ type CoinsResponse struct {
 
 func (x *CoinsResponse) Reset() {
 	*x = CoinsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1679,7 @@ func (x *CoinsResponse) String() string {
 func (*CoinsResponse) ProtoMessage() {}
 
 func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1692,7 @@ func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsResponse.ProtoReflect.Descriptor instead.
 func (*CoinsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoinsResponse) GetStates() []CoinState {
@@ -1562,7 +1718,7 @@ type ProofsRequest struct {
 
 func (x *ProofsRequest) Reset() {
 	*x = ProofsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1730,7 @@ func (x *ProofsRequest) String() string {
 func (*ProofsRequest) ProtoMessage() {}
 
 func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1743,7 @@ func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsRequest.ProtoReflect.Descriptor instead.
 func (*ProofsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofsRequest) GetRefs() []*Ref {
@@ -1607,7 +1763,7 @@ type ProofsResponse struct {
 
 func (x *ProofsResponse) Reset() {
 	*x = ProofsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1775,7 @@ func (x *ProofsResponse) String() string {
 func (*ProofsResponse) ProtoMessage() {}
 
 func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1788,7 @@ func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsResponse.ProtoReflect.Descriptor instead.
 func (*ProofsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofsResponse) GetProofs() []*Proof {
@@ -1652,7 +1808,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1820,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1833,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetAttestations() []*Attestation {
@@ -1703,7 +1859,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1871,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1884,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Attestation) GetCoordinator() uint32 {
@@ -1769,7 +1925,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1937,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1950,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryRequest) GetProvider() string {
@@ -1817,7 +1973,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1985,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1998,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryResponse) GetAddresses() []string {
@@ -1869,7 +2025,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2037,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2050,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdvanceRequest) GetAdvance() []byte {
@@ -1917,7 +2073,7 @@ type AdvanceResponse struct {
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2085,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2098,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdvanceResponse) GetVerdict() TurnVerdict {
@@ -1983,7 +2139,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2151,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2164,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -2028,7 +2184,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2196,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2209,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -2124,12 +2280,19 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"k\n" +
+	"\x11SubmitManyRequest\x12\x1a\n" +
+	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12#\n" +
+	"\x04refs\x18\x03 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\"E\n" +
+	"\x12SubmitManyResponse\x12/\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\x8c\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
-	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xde\x01\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\x12\x14\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
@@ -2137,7 +2300,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\x12\x1d\n" +
 	"\n" +
 	"takes_refs\x18\x05 \x01(\bR\ttakesRefs\x12\x16\n" +
-	"\x06credit\x18\x06 \x01(\x04R\x06credit\"5\n" +
+	"\x06credit\x18\x06 \x01(\x04R\x06credit\x12\x1f\n" +
+	"\vtakes_quiet\x18\a \x01(\bR\n" +
+	"takesQuiet\x12\x14\n" +
+	"\x05quiet\x18\b \x01(\bR\x05quiet\x12\x1f\n" +
+	"\vmap_version\x18\t \x01(\x04R\n" +
+	"mapVersion\x12\x1f\n" +
+	"\vserver_time\x18\n" +
+	" \x01(\x03R\n" +
+	"serverTime\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"W\n" +
@@ -2242,10 +2413,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11TURN_VERDICT_LOST\x10\x02\x12\x19\n" +
 	"\x15TURN_VERDICT_RESTORED\x10\x03\x12\x15\n" +
 	"\x11TURN_VERDICT_FULL\x10\x04\x12\x1b\n" +
-	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xa4\x05\n" +
+	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xf6\x05\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12P\n" +
+	"\n" +
+	"SubmitMany\x12\x1d.kestrel.v1.SubmitManyRequest\x1a\x1e.kestrel.v1.SubmitManyResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -2267,7 +2440,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -2281,25 +2454,27 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*Limits)(nil),               // 9: kestrel.v1.Limits
 	(*SubmitRequest)(nil),        // 10: kestrel.v1.SubmitRequest
 	(*SubmitResponse)(nil),       // 11: kestrel.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),  // 12: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 13: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 14: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 15: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 16: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 17: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 18: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 19: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 20: kestrel.v1.CoinsResponse
-	(*ProofsRequest)(nil),        // 21: kestrel.v1.ProofsRequest
-	(*ProofsResponse)(nil),       // 22: kestrel.v1.ProofsResponse
-	(*Proof)(nil),                // 23: kestrel.v1.Proof
-	(*Attestation)(nil),          // 24: kestrel.v1.Attestation
-	(*DirectoryRequest)(nil),     // 25: kestrel.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),    // 26: kestrel.v1.DirectoryResponse
-	(*AdvanceRequest)(nil),       // 27: kestrel.v1.AdvanceRequest
-	(*AdvanceResponse)(nil),      // 28: kestrel.v1.AdvanceResponse
-	(*LineageRequest)(nil),       // 29: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 30: kestrel.v1.LineageResponse
+	(*SubmitManyRequest)(nil),    // 12: kestrel.v1.SubmitManyRequest
+	(*SubmitManyResponse)(nil),   // 13: kestrel.v1.SubmitManyResponse
+	(*SubmitStreamRequest)(nil),  // 14: kestrel.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil), // 15: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 16: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 17: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 18: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 19: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 20: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 21: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 22: kestrel.v1.CoinsResponse
+	(*ProofsRequest)(nil),        // 23: kestrel.v1.ProofsRequest
+	(*ProofsResponse)(nil),       // 24: kestrel.v1.ProofsResponse
+	(*Proof)(nil),                // 25: kestrel.v1.Proof
+	(*Attestation)(nil),          // 26: kestrel.v1.Attestation
+	(*DirectoryRequest)(nil),     // 27: kestrel.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),    // 28: kestrel.v1.DirectoryResponse
+	(*AdvanceRequest)(nil),       // 29: kestrel.v1.AdvanceRequest
+	(*AdvanceResponse)(nil),      // 30: kestrel.v1.AdvanceResponse
+	(*LineageRequest)(nil),       // 31: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 32: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	9,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -2308,41 +2483,45 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	7,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
 	0,  // 4: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
 	1,  // 5: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
-	1,  // 6: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	14, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	17, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	1,  // 9: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
-	0,  // 10: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 11: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	18, // 12: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 13: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	14, // 14: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
-	23, // 15: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
-	24, // 16: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
-	3,  // 17: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
-	4,  // 18: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	10, // 19: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	12, // 20: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	15, // 21: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	19, // 22: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	21, // 23: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	25, // 24: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
-	29, // 25: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	27, // 26: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
-	5,  // 27: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	11, // 28: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	13, // 29: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	16, // 30: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	20, // 31: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	22, // 32: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	26, // 33: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
-	30, // 34: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	28, // 35: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 6: kestrel.v1.SubmitManyRequest.refs:type_name -> kestrel.v1.Ref
+	19, // 7: kestrel.v1.SubmitManyResponse.outcomes:type_name -> kestrel.v1.Outcome
+	1,  // 8: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
+	16, // 9: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	19, // 10: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	1,  // 11: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
+	0,  // 12: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 13: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	20, // 14: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 15: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	16, // 16: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	25, // 17: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	26, // 18: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 19: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
+	4,  // 20: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	10, // 21: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	12, // 22: kestrel.v1.ProviderService.SubmitMany:input_type -> kestrel.v1.SubmitManyRequest
+	14, // 23: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	17, // 24: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	21, // 25: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	23, // 26: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	27, // 27: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
+	31, // 28: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	29, // 29: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
+	5,  // 30: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	11, // 31: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	13, // 32: kestrel.v1.ProviderService.SubmitMany:output_type -> kestrel.v1.SubmitManyResponse
+	15, // 33: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	18, // 34: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	22, // 35: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	24, // 36: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	28, // 37: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
+	32, // 38: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	30, // 39: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -2350,14 +2529,14 @@ func file_kestrel_v1_provider_proto_init() {
 	if File_kestrel_v1_provider_proto != nil {
 		return
 	}
-	file_kestrel_v1_provider_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kestrel_v1_provider_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,9 @@ const (
 	ProviderServiceInfoProcedure = "/kestrel.v1.ProviderService/Info"
 	// ProviderServiceSubmitProcedure is the fully-qualified name of the ProviderService's Submit RPC.
 	ProviderServiceSubmitProcedure = "/kestrel.v1.ProviderService/Submit"
+	// ProviderServiceSubmitManyProcedure is the fully-qualified name of the ProviderService's
+	// SubmitMany RPC.
+	ProviderServiceSubmitManyProcedure = "/kestrel.v1.ProviderService/SubmitMany"
 	// ProviderServiceSubmitStreamProcedure is the fully-qualified name of the ProviderService's
 	// SubmitStream RPC.
 	ProviderServiceSubmitStreamProcedure = "/kestrel.v1.ProviderService/SubmitStream"
@@ -62,11 +65,13 @@ type ProviderServiceClient interface {
 	Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error)
 	// Submit settles one payment. Sending it again, to any site, is always safe.
 	Submit(context.Context, *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error)
+	// SubmitMany settles up to 4,096 payments, and answers once each has its answer. It costs far less than a call for each.
+	SubmitMany(context.Context, *connect.Request[api.SubmitManyRequest]) (*connect.Response[api.SubmitManyResponse], error)
 	// SubmitStream settles many payments, and answers each once, as it settles.
 	//
 	// The server sends a response as soon as the stream opens, and then at least
 	// every 100 ms, empty if need be. So silence means a lost site or link, and
-	// never a validator that is only waiting.
+	// never a validator that is only waiting. A caller may ask for fewer; see quiet.
 	SubmitStream(context.Context) *connect.BidiStreamForClient[api.SubmitStreamRequest, api.SubmitStreamResponse]
 	// Outcomes says what became of some payments, and changes nothing.
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
@@ -105,6 +110,13 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ProviderServiceSubmitProcedure,
 			connect.WithSchema(providerServiceMethods.ByName("Submit")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		submitMany: connect.NewClient[api.SubmitManyRequest, api.SubmitManyResponse](
+			httpClient,
+			baseURL+ProviderServiceSubmitManyProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("SubmitMany")),
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
@@ -163,6 +175,7 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type providerServiceClient struct {
 	info         *connect.Client[api.InfoRequest, api.InfoResponse]
 	submit       *connect.Client[api.SubmitRequest, api.SubmitResponse]
+	submitMany   *connect.Client[api.SubmitManyRequest, api.SubmitManyResponse]
 	submitStream *connect.Client[api.SubmitStreamRequest, api.SubmitStreamResponse]
 	outcomes     *connect.Client[api.OutcomesRequest, api.OutcomesResponse]
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
@@ -180,6 +193,11 @@ func (c *providerServiceClient) Info(ctx context.Context, req *connect.Request[a
 // Submit calls kestrel.v1.ProviderService.Submit.
 func (c *providerServiceClient) Submit(ctx context.Context, req *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
 	return c.submit.CallUnary(ctx, req)
+}
+
+// SubmitMany calls kestrel.v1.ProviderService.SubmitMany.
+func (c *providerServiceClient) SubmitMany(ctx context.Context, req *connect.Request[api.SubmitManyRequest]) (*connect.Response[api.SubmitManyResponse], error) {
+	return c.submitMany.CallUnary(ctx, req)
 }
 
 // SubmitStream calls kestrel.v1.ProviderService.SubmitStream.
@@ -223,11 +241,13 @@ type ProviderServiceHandler interface {
 	Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error)
 	// Submit settles one payment. Sending it again, to any site, is always safe.
 	Submit(context.Context, *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error)
+	// SubmitMany settles up to 4,096 payments, and answers once each has its answer. It costs far less than a call for each.
+	SubmitMany(context.Context, *connect.Request[api.SubmitManyRequest]) (*connect.Response[api.SubmitManyResponse], error)
 	// SubmitStream settles many payments, and answers each once, as it settles.
 	//
 	// The server sends a response as soon as the stream opens, and then at least
 	// every 100 ms, empty if need be. So silence means a lost site or link, and
-	// never a validator that is only waiting.
+	// never a validator that is only waiting. A caller may ask for fewer; see quiet.
 	SubmitStream(context.Context, *connect.BidiStream[api.SubmitStreamRequest, api.SubmitStreamResponse]) error
 	// Outcomes says what became of some payments, and changes nothing.
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
@@ -262,6 +282,13 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		ProviderServiceSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(providerServiceMethods.ByName("Submit")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	providerServiceSubmitManyHandler := connect.NewUnaryHandler(
+		ProviderServiceSubmitManyProcedure,
+		svc.SubmitMany,
+		connect.WithSchema(providerServiceMethods.ByName("SubmitMany")),
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -319,6 +346,8 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceInfoHandler.ServeHTTP(w, r)
 		case ProviderServiceSubmitProcedure:
 			providerServiceSubmitHandler.ServeHTTP(w, r)
+		case ProviderServiceSubmitManyProcedure:
+			providerServiceSubmitManyHandler.ServeHTTP(w, r)
 		case ProviderServiceSubmitStreamProcedure:
 			providerServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case ProviderServiceOutcomesProcedure:
@@ -348,6 +377,10 @@ func (UnimplementedProviderServiceHandler) Info(context.Context, *connect.Reques
 
 func (UnimplementedProviderServiceHandler) Submit(context.Context, *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Submit is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) SubmitMany(context.Context, *connect.Request[api.SubmitManyRequest]) (*connect.Response[api.SubmitManyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.SubmitMany is not implemented"))
 }
 
 func (UnimplementedProviderServiceHandler) SubmitStream(context.Context, *connect.BidiStream[api.SubmitStreamRequest, api.SubmitStreamResponse]) error {

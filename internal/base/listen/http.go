@@ -56,7 +56,10 @@ func uncached(next http.Handler) http.HandlerFunc {
 }
 
 // ConnOf returns the connection on which [ServeHTTP] received a request.
-func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
+func ConnOf(r *http.Request) *Conn { return ConnIn(r.Context()) }
+
+// ConnIn is [ConnOf] for the context of a request, or of a connection.
+func ConnIn(ctx context.Context) *Conn { return ctx.Value(connKey{}).(*Conn) }
 
 // TurnAway makes a response the last on a connection whose caller was not admitted.
 // In HTTP/2 others may have begun already, and if they are many it closes the connection at once.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -97,7 +98,9 @@ func (s providerService) Submit(ctx context.Context, r *connect.Request[api.Subm
 	}
 	guard.Check(response.Id == "" || idSum == guard.Items([]byte(response.Id)))
 	response.Answer, response.Reason = reasons[0].Answer(), reasons[0]
-	if response.Answer == api.Answer_ANSWER_INVALID {
+	if response.Answer == api.Answer_ANSWER_TRY_AGAIN {
+		s.refusals.pace(listen.ConnIn(ctx))
+	} else if response.Answer == api.Answer_ANSWER_INVALID {
 		response.Id = "" // the answer is about the bytes, and must not be filed under the id
 	}
 	return connect.NewResponse(response), nil
