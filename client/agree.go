@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -209,7 +208,7 @@ func askSite[T any](ctx context.Context, c *Client, site []validator, bytes int,
 		return answer, connect.NewError(connect.CodeCanceled, ctx.Err())
 	}
 	left <- struct{}{}
-	for _, i := range rand.Perm(len(site)) {
+	for _, i := range c.orderOf(len(site)) {
 		if answer, err = question(ctx, site[i]); !unreachable(err) {
 			break
 		}

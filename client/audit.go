@@ -52,7 +52,7 @@ func (c *Client) auditEverywhere(ctx context.Context, a *auditing) *api.Audit {
 	results := make(chan siteAudit, len(sites))
 	for _, site := range sites {
 		go func() {
-			live := askAny(ctx, site, func(ctx context.Context, v validator) *validator {
+			live := askAny(ctx, c, site, func(ctx context.Context, v validator) *validator {
 				if _, err := c.fetchInfo(ctx, v); err != nil {
 					return nil
 				}

@@ -229,7 +229,7 @@ func (c *Client) readClocks(ctx context.Context) (told readings) {
 	sites := c.validators()
 	answers := make(chan *reading, len(sites))
 	for _, site := range sites {
-		go func() { answers <- askAny(ctx, site, c.readClock) }()
+		go func() { answers <- askAny(ctx, c, site, c.readClock) }()
 	}
 	for range sites {
 		if r := <-answers; r != nil {

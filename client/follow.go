@@ -40,6 +40,9 @@ import (
 // A round gets as long. One that follows a round with no result gets [firstAnswerTimeout], since the links may be slow.
 const followInterval = timing.GiveUp
 
+// slowFollowInterval takes its place while the client's streams show that the sites have nothing new to say.
+const slowFollowInterval = time.Minute
+
 // lastSitesWait is how long a client that starts waits for the rolls of the other sites, once enough have agreed. It hears later ones too, but may have asked a thief by then.
 const lastSitesWait = timing.Repeat
 
@@ -84,14 +87,17 @@ func (l *listing) admits(certificate *x509.Certificate) bool {
 func (c *Client) followValidators() {
 	ticker := time.NewTicker(followInterval)
 	defer ticker.Stop()
-	for limit := followInterval; ; {
+	for limit, askedAt := followInterval, c.now(); ; {
 		select {
 		case <-ticker.C:
+			c.tendLinks()
 			c.seekRolls()
-			if c.learnValidators(c.ctx, limit) == nil {
-				limit = firstAnswerTimeout
-			} else {
-				limit = followInterval
+			if !c.upToDate() || limit != followInterval || c.now()-askedAt >= slowFollowInterval {
+				agreed := c.learnValidators(c.ctx, limit) != nil
+				if askedAt, limit = c.now(), followInterval; !agreed {
+					limit = firstAnswerTimeout
+				}
+				c.disagreed.Store(!agreed)
 			}
 			c.followClock(c.ctx)
 			c.learnLineage(c.ctx)
@@ -99,6 +105,26 @@ func (c *Client) followValidators() {
 			return
 		}
 	}
+}
+
+// upToDate reports whether the streams show that no site has more to tell than the client knows. A thief can only make it
+// false, since each site speaks for itself. It also compares the sites' times with ours.
+func (c *Client) upToDate() bool {
+	held, proven := c.roster.held(), c.roster.proven()
+	if held == nil || held.discredited(proven) || c.leads.agreed.Load() > 0 {
+		return false
+	}
+	told := map[string]bool{}
+	for _, word := range c.words.Range {
+		w := word.(siteWord)
+		if w.mapVersion == 0 || w.mapVersion > min(held.version(), proven.Version) {
+			return false
+		}
+		told[w.site] = true
+		c.noteClock(w.serverTime + int64((c.now()-w.at)/time.Second))
+	}
+	unheard := func(site Site) bool { return !told[site.Name] && c.roster.reaches(site.Name) }
+	return len(told) > len(c.config.Sites)/2 && !slices.ContainsFunc(c.config.Sites, unheard)
 }
 
 // seekRolls asks each site to which no connection is open for its roll, at an address of the settings. A false list
@@ -276,7 +302,7 @@ func (c *Client) askStranger(ctx context.Context, address string) *listing {
 
 // askSite returns the answer of the first of a site's validators to give one, or nil.
 func (c *Client) askSite(ctx context.Context, site []validator) *listing {
-	return askAny(ctx, site, c.askListing)
+	return askAny(ctx, c, site, c.askListing)
 }
 
 func (c *Client) askListing(ctx context.Context, v validator) *listing {
@@ -458,21 +484,21 @@ func (c *Client) useValidators(addressesAt func(Site) []string) {
 		all[i] = slices.DeleteFunc(slices.Clone(had), func(v validator) bool {
 			gone := !slices.Contains(addresses, v.address)
 			if gone {
-				v.retire()
+				v.links.keep(0)
 			}
 			return gone
 		})
 		for _, address := range addresses {
 			if !slices.ContainsFunc(all[i], func(v validator) bool { return v.address == address }) {
-				v := newValidator(notingGiver{&sharedConn{client: c, address: address}}, site.Name, address)
-				v.life, v.retire = context.WithCancel(c.ctx)
-				if all[i] = append(all[i], v); c.started {
-					c.startLinks(v, len(addresses))
-				}
+				l := newLinks(c, site.Name, address)
+				v := newValidator(notingGiver{l.shared}, site.Name, address)
+				v.links = l
+				all[i] = slices.Insert(all[i], rand.N(len(all[i])+1), v)
 			}
 		}
 	}
 	c.bySite.Store(&all)
+	c.arrangeLinks()
 }
 
 // addressesAt returns the addresses that are in use at a site.
@@ -485,7 +511,7 @@ func (c *Client) addressesAt(site Site) (addresses []string) {
 	return addresses
 }
 
-// validators returns those in use, by site. Nobody may change the result.
+// validators returns those in use, by site, each site's in a random order (link.go). Nobody may change the result.
 func (c *Client) validators() [][]validator {
 	if all := c.bySite.Load(); all != nil {
 		return *all

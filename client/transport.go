@@ -29,8 +29,10 @@ const (
 	connectTimeout = 2 * stepTimeout
 	// firstAnswerTimeout bounds a call of Info that has to open its connection.
 	firstAnswerTimeout = connectTimeout + stepTimeout
-	// pingAfter is how long a connection may be silent before it is tested.
-	pingAfter = timing.GiveUp
+	// pingAfter is how long a connection may be silent before it is tested. One that has a stream is heard sooner.
+	pingAfter = api.IdleHeartbeatInterval + timing.Repeat
+	// unusedAfter is how long a connection stays open with no call or stream.
+	unusedAfter = 2 * timing.Recover
 )
 
 // LoadTLS reads a credential, which is a certificate and its key in one PEM
@@ -115,6 +117,7 @@ func newTransport(config Config) *http.Transport {
 		DialContext:         dialer(config.Dial),
 		TLSClientConfig:     validatorsOnly(config.TLS),
 		TLSHandshakeTimeout: stepTimeout,
+		IdleConnTimeout:     unusedAfter,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: stepTimeout},
@@ -130,8 +133,7 @@ type validator struct {
 	provider      apiconnect.ProviderServiceClient
 	audit         apiconnect.AuditServiceClient
 
-	life   context.Context // of its links
-	retire context.CancelFunc
+	links *links // nil unless it is in use
 }
 
 func newValidator(transport http.RoundTripper, site, address string) validator {
@@ -148,7 +150,7 @@ func newValidator(transport http.RoundTripper, site, address string) validator {
 	}
 }
 
-// A sharedConn is the one connection that all questions to a validator share.
+// A sharedConn is the one connection that all questions to a validator share, with its first stream.
 //
 // Left to itself, an [http.Transport] dials once for each request that finds no
 // connection. After an outage that is thousands of handshakes at once, just when
@@ -156,6 +158,7 @@ func newValidator(transport http.RoundTripper, site, address string) validator {
 type sharedConn struct {
 	client  *Client
 	address string
+	home    bool
 
 	mu     sync.Mutex
 	latest *dialling
@@ -170,16 +173,26 @@ type dialling struct {
 
 // RoundTrip implements [http.RoundTripper].
 func (l *sharedConn) RoundTrip(request *http.Request) (*http.Response, error) {
+	conn, err := l.open(request.Context())
+	if err != nil {
+		return nil, errors.Join(err, request.Body.Close())
+	}
+	return conn.RoundTrip(request)
+}
+
+func (l *sharedConn) open(ctx context.Context) (*http.ClientConn, error) {
 	d := l.dial()
 	select {
 	case <-d.done:
-	case <-request.Context().Done():
-		return nil, errors.Join(request.Context().Err(), request.Body.Close())
+		return d.conn, d.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	if d.err != nil {
-		return nil, errors.Join(d.err, request.Body.Close())
-	}
-	return d.conn.RoundTrip(request)
+}
+
+// openAnother returns a connection that nobody shares.
+func (l *sharedConn) openAnother(ctx context.Context) (*http.ClientConn, error) {
+	return l.client.transport.NewClientConn(context.WithValue(ctx, distant{}, !l.home), "https", l.address)
 }
 
 // dial returns the attempt to connect that is under way or still good, or starts one.
@@ -195,7 +208,7 @@ func (l *sharedConn) dial() *dialling {
 		defer close(d.done)
 		ctx, cancel := context.WithTimeout(l.client.ctx, connectTimeout)
 		defer cancel()
-		if d.conn, d.err = l.client.transport.NewClientConn(ctx, "https", l.address); d.err == nil {
+		if d.conn, d.err = l.openAnother(ctx); d.err == nil {
 			forget := context.AfterFunc(l.client.ctx, func() { d.conn.Close() })
 			d.conn.SetStateHook(func(conn *http.ClientConn) {
 				if conn.Err() != nil {

@@ -69,6 +69,13 @@ func (w *questionWindow) join(bytes int) *turn {
 	return t
 }
 
+// busy reports whether so much is being asked that one validator at each site should not get it all.
+func (w *questionWindow) busy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.underWay > sender.LeastWindowBytes
+}
+
 // end ends the turn of a question whose call has returned.
 func (w *questionWindow) end(ctx context.Context, t *turn, err error) {
 	if ctx.Err() != nil { // the bytes of a call that was cancelled may still be on the link

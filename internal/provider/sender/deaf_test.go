@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/api"
 )
 
 // Each distant validator has four connections. Those numbered 1, 5, 9 and 13 are site b's, and 0 is the one at home.
@@ -45,4 +47,27 @@ func TestPaymentsLeaveUnreadConnectionsWithinTwoSeconds(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The other validators are busy, and so some lag. Site b is heard and reads promptly, but reaches no leader.
+func TestAValidatorThatSettlesNothingIsLeftThoughOthersHaveQueues(t *testing.T) {
+	m := newModel()
+	for _, s := range m.sites[2:] {
+		s.delay = 200 * time.Millisecond
+	}
+	m.sites[0].delay = 500 * time.Millisecond
+	m.addValidator("c")
+	m.run(6*time.Second, 2000, ordinary)
+	cutAt := m.clock
+	m.judge = func(site string, _ []byte) api.Reason {
+		if site != "b" {
+			return settled
+		} else if m.clock > cutAt+3*time.Second {
+			return unavailable
+		}
+		return 0
+	}
+	m.run(3*time.Second, 2000, unlucky)
+	m.run(5*time.Second, 0)
+	m.expectWithin(t, unlucky, 2*time.Second)
 }

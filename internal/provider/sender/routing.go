@@ -131,7 +131,10 @@ type router struct {
 	usualDelay time.Duration // the median delay
 	turn       int
 
+	load load
+
 	probeUntil, nextProbe time.Duration
+	probedAt              time.Duration
 }
 
 // add takes a new stream. A validator that has been away begins its probation now, since it has only just started.
@@ -139,7 +142,8 @@ func (r *router) add(s *Stream) {
 	if s.record.failing {
 		s.record.fail(r.now)
 	}
-	r.streams = append(r.streams, s)
+	s.record.failing = s.record.failing && !r.thrifty() // which may have no payment to probe with for a long time
+	r.streams, s.quiet.load = append(r.streams, s), &r.load
 	if !slices.Contains(r.records, s.record) {
 		r.records = append(r.records, s.record)
 		if s.record.home {
@@ -148,13 +152,21 @@ func (r *router) add(s *Stream) {
 	}
 }
 
-func (r *router) remove(s *Stream) {
+// remove drops a stream. Unless the client had no more use for it, that counts against its validator.
+func (r *router) remove(s *Stream, unwanted bool) {
 	r.streams = slices.DeleteFunc(r.streams, func(other *Stream) bool { return other == s })
-	s.record.fail(r.now)
-	s.record.probes = nil
+	if s.record.probes = nil; unwanted {
+		r.forget(s.record)
+	} else {
+		s.record.fail(r.now)
+	}
 }
 
+// forget drops a validator, unless it has a stream.
 func (r *router) forget(gone *Validator) {
+	if slices.ContainsFunc(r.streams, func(s *Stream) bool { return s.record == gone }) {
+		return
+	}
 	isGone := func(v *Validator) bool { return v == gone }
 	r.records, r.homes = slices.DeleteFunc(r.records, isGone), slices.DeleteFunc(r.homes, isGone)
 }
@@ -168,7 +180,10 @@ func (r *router) measure() {
 		}
 		v.measure(r.now)
 	}
-	troubled := false
+	troubled, late := false, lateAfter
+	if r.thrifty() {
+		late = 2 * lateAfter
+	}
 	for _, s := range r.streams {
 		if other := s.record.stream; s.canSend(r.now) && (other == nil || s.transit.delay(r.now) <= other.transit.delay(r.now)) {
 			s.record.stream = s
@@ -177,7 +192,7 @@ func (r *router) measure() {
 			s.record.delay = max(s.record.delay, s.transit.delay(r.now))
 		}
 		s.record.reads = s.record.reads || r.now-s.transit.readAt <= 2*lateAfter
-		troubled = troubled || s.older(r.now-lateAfter) != nil
+		troubled = troubled || s.older(r.now-late) != nil
 	}
 	troubled = troubled || slices.ContainsFunc(r.homes, func(v *Validator) bool { return v.lag > tolerance })
 	// After an election all answer their old probes at about the same time, and the last two must not seem far behind meanwhile.
@@ -218,14 +233,14 @@ func (r *router) amiss() bool {
 
 // clogged reports whether the way to a validator has become slow, while the ways to most are prompt.
 // No probe can show that until there is a leader, and a fault that strikes a validator has often struck the leader too.
-// One that is not heard at all may only have paused, and has until [SilentAfter].
+// One that is not heard at all may only have paused, and has until [SilentAfter]. A quiet one does not say promptly what it has read.
 func (r *router) clogged(s *Stream) bool {
-	return r.usualDelay <= 2*tolerance && s.record.delay-r.usualDelay > 4*tolerance && s.silence(r.now) <= lateAfter
+	return !s.quiet.granted && r.usualDelay <= 2*tolerance && s.record.delay-r.usualDelay > 4*tolerance && s.silence(r.now) <= lateAfter
 }
 
 // excess returns how far a stream lags beyond what is usual.
 func (r *router) excess(s *Stream) time.Duration {
-	excess := max(s.record.lag, s.silence(r.now)-api.HeartbeatInterval) - r.usual
+	excess := max(s.record.lag, s.overdue(r.now)) - r.usual
 	if r.clogged(s) {
 		return max(excess, s.record.delay)
 	}
@@ -278,7 +293,7 @@ func (r *router) probe(p *Payment) (copies int) {
 	if len(p.heard) > 0 {
 		p.settledAt = Never // lags count from the first answer to these copies
 	}
-	p.probe, r.nextProbe = true, r.now+max(probeInterval, time.Duration(len(r.records))*TickInterval)
+	p.probe, r.probedAt, r.nextProbe = true, r.now, r.now+max(probeInterval, time.Duration(len(r.records))*TickInterval)
 	for _, v := range r.records {
 		probed := slices.Contains(v.probes, p)
 		inFlight := probed || p.stream != nil && v == p.stream.record

@@ -10,7 +10,7 @@ import (
 
 // A Link is the sending half of one open SubmitStream call. No method may block.
 type Link interface {
-	// HasRoom reports whether Send may be called.
+	// HasRoom reports whether Send may be called: once, and before that with an empty message if the stream is quiet.
 	HasRoom() bool
 	Send(*api.SubmitStreamRequest)
 	// HangUp ends the call, after which the sender is told that the stream has ended.
@@ -27,6 +27,7 @@ type Stream struct {
 	transit   transit
 	padded    bool
 	takesRefs bool
+	quiet     quietness
 	// The validator's credit bounds how many payments the stream carries in all, unless it is zero.
 	carried, credit uint64
 
@@ -53,7 +54,26 @@ type sentCopy struct {
 	question bool
 }
 
-func (s *Stream) silence(now time.Duration) time.Duration { return now - time.Duration(s.heard.Load()) }
+// silence returns for how long the validator has not been heard, of the time in which it should have been.
+func (s *Stream) silence(now time.Duration) time.Duration {
+	if s.quiet.granted {
+		return max(now-s.owedSince(), 0)
+	}
+	return now - s.heardAt()
+}
+
+func (s *Stream) heardAt() time.Duration { return time.Duration(s.heard.Load()) }
+
+// overdue returns by how long a response is overdue, which is negative if none is.
+func (s *Stream) overdue(now time.Duration) time.Duration {
+	switch {
+	case !s.quiet.granted:
+		return s.silence(now) - api.HeartbeatInterval
+	case s.quiet.testedAt > s.heardAt(): // it is not to be chosen until it has answered
+		return now - s.quiet.testedAt + 2*tolerance
+	}
+	return s.silence(now) - api.QuietHeartbeatInterval
+}
 
 // inTouch reports whether the validator is heard, and reads what it is sent.
 func (s *Stream) inTouch(now time.Duration) bool {
@@ -99,6 +119,7 @@ func (s *Stream) send(now time.Duration, batch *api.SubmitStreamRequest) (bytes 
 		bytes += len(raw)
 	}
 	s.transit.add(now, s.first+uint64(len(s.copies)), bytes)
+	s.quiet.mark(s.link, now, batch, bytes)
 	s.link.Send(batch)
 	return bytes
 }
