@@ -70,8 +70,16 @@ async function post([, host, port], method, message) {
   return { ...(await json(response)), site };
 }
 
-// call sends a message to two validators, and to all the others if those have given no reply that will do within 600 ms.
-// Two sites can be gone, so one more copy would not be enough.
+// othersAreNeeded resolves once the first two validators have had their time. That is longer if both answer Info: they then wait for the cluster, and so would a copy.
+// A program that sends many payments must also gather them, and keep its repeats within a budget. See "Plain calls" in docs/protocol.md.
+async function othersAreNeeded(isDone) {
+  await sleep(350);
+  if (isDone()) return;
+  const answers = Promise.all(validators.slice(0, 2).map((validator) => post(validator, "Info", {}))).then(() => true, () => false);
+  if (await Promise.race([answers, sleep(250, false)])) await sleep(600);
+}
+
+// call sends a message to two validators, and to all the others if those give no reply that will do. Two sites can be gone, so one more copy would not be enough.
 async function call(method, message, willDo) {
   let last, done;
   const ask = async (validator) => {
@@ -79,7 +87,7 @@ async function call(method, message, willDo) {
     return willDo(reply) ? reply : Promise.reject();
   };
   for (let i = 0; i < 8; i++) {
-    const late = sleep(600);
+    const late = othersAreNeeded(() => done);
     const reply = await Promise.any(validators.map((validator, n) => (n < 2 ? ask(validator) : late.then(() => done || ask(validator))))).catch(() => {});
     if (reply) return (done = reply);
     await sleep(Math.random() * Math.min(50 * 2 ** i, 2000));

@@ -20,40 +20,83 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// The advice of docs/protocol.md, under "Staying under two seconds".
-const (
-	plainSitesAtFirst = 2
-	plainCopiesAfter  = 600 * time.Millisecond
-	plainRepeat       = 250 * time.Millisecond
-	plainUrgentFor    = 2 * time.Second // after which it repeats half as often
-	plainInfoInterval = 5 * time.Second
-)
+const plainInfoInterval = 5 * time.Second
 
-// Plain is a [Provider] that makes one call for each request, as a program in another language does
+// Plain is a [Provider] that makes only plain calls, as a program in another language does
 // if it follows docs/protocol.md. It keeps to the validators that it was given.
 type Plain struct {
 	info      client.Info
-	sites     []plainSite // the nearest first
+	sites     []*plainSite // the nearest first
 	transport *http.Transport
 	ctx       context.Context // ends at Close
 	cancel    context.CancelFunc
 	disputes  atomic.Uint64
+
+	mu    sync.Mutex
+	inbox []*plainPayment
 }
 
 type plainSite struct {
 	validators []apiconnect.ProviderServiceClient
 	roundTrip  time.Duration
+	failedAt   atomic.Pointer[time.Time] // when it last failed a call or a test
+	silent     atomic.Bool               // at the last test
+}
+
+func (s *plainSite) avoidedUntil() (until time.Time) {
+	if failedAt := s.failedAt.Load(); failedAt != nil {
+		until = failedAt.Add(plainAvoidFor)
+	}
+	return until
+}
+
+// order returns the sites' positions: the nearest first, but any that is avoided last. It also says which have been found silent.
+func (p *Plain) order(now time.Time) (order []int, silent [money.Sites]bool) {
+	var rank [money.Sites]int
+	for i, site := range p.sites {
+		if order = append(order, i); now.Before(site.avoidedUntil()) {
+			if rank[i], silent[i] = 1, site.silent.Load(); silent[i] {
+				rank[i] = 2
+			}
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rank[a], rank[b]) })
+	return order, silent
+}
+
+// testSites calls Info at every site. If none answers in time, the fault is at this end, and no site is blamed.
+func (p *Plain) testSites() {
+	ctx, cancel := context.WithTimeout(p.ctx, plainRepeat)
+	var calls sync.WaitGroup
+	answered := make([]bool, len(p.sites))
+	for i, site := range p.sites {
+		calls.Go(func() {
+			_, err := site.validators[rand.IntN(len(site.validators))].Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+			answered[i] = err == nil
+		})
+	}
+	go func() {
+		defer cancel()
+		calls.Wait()
+		for i, site := range p.sites {
+			silent := !answered[i] && slices.Contains(answered, true)
+			if site.silent.Store(silent); silent {
+				site.failedAt.Store(new(time.Now()))
+			}
+		}
+	}()
 }
 
 // DialPlain opens a connection to every validator that answers, and finds which sites are nearest.
 func DialPlain(ctx context.Context, config client.Config) (*Plain, error) {
-	p := &Plain{sites: make([]plainSite, len(config.Sites)), transport: &http.Transport{
+	p := &Plain{sites: make([]*plainSite, len(config.Sites)), transport: &http.Transport{
 		DialContext: config.Dial, TLSClientConfig: config.TLS, DisableCompression: true, Protocols: new(http.Protocols),
 		HTTP2: &http.HTTP2Config{SendPingTimeout: plainInfoInterval, PingTimeout: plainInfoInterval},
 	}}
 	p.transport.Protocols.SetHTTP2(true)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	for i, site := range config.Sites {
+		p.sites[i] = new(plainSite)
 		for _, address := range site.Validators {
 			validator := apiconnect.NewProviderServiceClient(&http.Client{Transport: p.transport}, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
 			p.sites[i].validators = append(p.sites[i].validators, validator)
@@ -68,14 +111,21 @@ func DialPlain(ctx context.Context, config client.Config) (*Plain, error) {
 	for i := range p.sites {
 		p.sites[i].roundTrip = took[i]
 	}
-	slices.SortFunc(p.sites, func(a, b plainSite) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	slices.SortFunc(p.sites, func(a, b *plainSite) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	p.info = client.Info{
 		Network: config.Network, Home: config.Home, KeyVersion: uint8(terms.KeyVersion),
 		AdmissionWindow: time.Duration(terms.AdmissionWindowSeconds) * time.Second, ClockOffset: time.Until(time.Unix(terms.ServerTime, 0)),
 	}
+	go (&plainSender{Plain: p, ended: make(chan *plainCall)}).run()
 	go func() {
 		for sleep.For(p.ctx, plainInfoInterval) {
-			_, _, _ = p.askInfo(p.ctx) // which keeps the connections open
+			if _, took, _ := p.askInfo(p.ctx); slices.Min(took) < plainInfoInterval { // which also keeps the connections open
+				for i, site := range p.sites {
+					if took[i] == plainInfoInterval {
+						site.failedAt.Store(new(time.Now()))
+					}
+				}
+			}
 		}
 	}()
 	return p, nil
@@ -115,45 +165,6 @@ func (p *Plain) Stats() client.Stats { return client.Stats{Disputes: p.disputes.
 
 // Info implements [Provider].
 func (p *Plain) Info() client.Info { return p.info }
-
-// Send implements [Provider]. Its callbacks run on any goroutine.
-func (p *Plain) Send(r client.Request) error {
-	ctx, cancel := p.ctx, func() {}
-	if !r.Deadline.IsZero() {
-		ctx, cancel = context.WithDeadline(ctx, r.Deadline)
-	}
-	observe := func(reason api.Reason) {
-		if r.Observe != nil {
-			r.Observe(client.Result{Reason: reason})
-		}
-	}
-	go func() {
-		defer cancel()
-		var first atomic.Int32 // final answer
-		reasons, err := fromTwoSites(ctx, p, 1, func(ctx context.Context, v apiconnect.ProviderServiceClient) ([]api.Reason, bool) {
-			response, err := v.Submit(ctx, connect.NewRequest(&api.SubmitRequest{Payment: r.Payment}))
-			if err != nil {
-				return nil, false
-			}
-			reason := response.Msg.Reason
-			if !(client.Result{Reason: reason}).Final() {
-				observe(reason)
-				return nil, false
-			}
-			if first.CompareAndSwap(0, int32(reason)); first.Load() != int32(reason) {
-				p.disputes.Add(1)
-			}
-			return []api.Reason{reason}, true
-		})
-		if err != nil {
-			r.Done(client.Result{Reason: api.Reason_REASON_UNAVAILABLE})
-			return
-		}
-		observe(reasons[0])
-		r.Done(client.Result{Reason: reasons[0]})
-	}()
-	return nil
-}
 
 // Outcomes implements [Provider].
 func (p *Plain) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
@@ -196,30 +207,28 @@ func (p *Plain) Coins(ctx context.Context, coins ...money.Coin) (all []api.CoinS
 	return all, nil
 }
 
-// fromTwoSites calls the nearest sites, and later all the others, each until it has answered every item.
+// fromTwoSites calls the two best sites, and one more whenever those are slow, each until it has answered every item.
 // It returns the first list of answers that two sites give.
 func fromTwoSites[T comparable](ctx context.Context, p *Plain, items int, call func(context.Context, apiconnect.ProviderServiceClient) (_ []T, whole bool)) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, lists := time.Now(), make(chan []T, len(p.sites))
-	start := func(sites []plainSite) {
-		for _, site := range sites {
+	order, _ := p.order(time.Now())
+	lists := make(chan []T, len(p.sites))
+	start := func(count int) {
+		for ; count > 0 && len(order) > 0; count, order = count-1, order[1:] {
+			site := p.sites[order[0]]
 			go func() {
-				for pause := time.Duration(0); sleep.For(ctx, pause); {
-					sent := time.Now()
+				for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(max(2*pause, plainRepeat), plainAvoidFor) {
 					if list, whole := call(ctx, site.validators[rand.IntN(len(site.validators))]); whole && len(list) == items {
 						lists <- list
 						return
-					}
-					if pause = plainRepeat - time.Since(sent); time.Since(began) > plainUrgentFor {
-						pause += plainRepeat
 					}
 				}
 			}()
 		}
 	}
-	start(p.sites[:plainSitesAtFirst])
-	late := time.NewTimer(plainCopiesAfter)
+	start(2)
+	late := time.NewTicker(plainTestAfter + plainRepeat)
 	defer late.Stop()
 	for heard := [][]T(nil); len(heard) < len(p.sites); {
 		select {
@@ -229,7 +238,7 @@ func fromTwoSites[T comparable](ctx context.Context, p *Plain, items int, call f
 			}
 			heard = append(heard, list)
 		case <-late.C:
-			start(p.sites[plainSitesAtFirst:])
+			start(1)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

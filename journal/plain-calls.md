@@ -1,0 +1,20 @@
+# Plain calls
+
+10 January 2027, after a3b41ce9. Current.
+
+## The problem
+
+The protocol's page told a program to send each payment to two sites, to the other three after 600 ms, and to repeat each refusal within 250 ms. On two cores, 2,500 a second that did so fell to under 460 after a pause of one second, and stayed there.
+Each further payment cost the validators 230 µs, against 13 on a stream.
+
+In a profile of one validator on crowded cores, a call took about 120 µs. Its handler was a quarter of that, its payment a tenth, and system calls a tenth. Most of the rest was the standard server of HTTP/2,
+which passes each frame through three goroutines. **So refusing before the body is read, by itself, would have saved about a third,** and brought the next copy sooner.
+
+## What changed
+
+- **A server of HTTP/2 of our own,** `internal/base/h2`, on the frames and headers of `golang.org/x/net`. gRPC's transport has this shape, but serves neither Connect nor JSON. The standard server cannot give connections different windows either.
+  Only callers that have finished mutual TLS reach it. HTTP/1.1 stays with the standard server.
+- **Refusals are paced.** Beyond 2,000 a second for each core, a refused call's connection is not read until that refusal has been paid for. Holding each refusal for a while was dropped on paper: it fills the caller's places for calls, and then its connections are closed.
+  A higher price for refusals would have bounded each provider, and not their sum.
+- **`SubmitMany`** carries up to 4,096 payments, or their refs for the second site.
+- **The advice** now tells a lost site from a slow cluster, by calling `Info`. Only what a lost site holds is sent again at once. All other repeats share a budget, and a call.
