@@ -40,10 +40,18 @@ func (c *distantCore) Await(refs []protocol.Ref, reply func(int, protocol.Answer
 	time.AfterFunc(settleTime+50*time.Millisecond+time.Duration(c.extra.Load()), func() { c.Ask(refs, reply) })
 }
 
+// A Payer is a provider's client.
+type Payer interface {
+	Send(client.Request) error
+	Info() client.Info
+	Close()
+}
+
 // fiveSites is the Go client and two real gateways at each site, on a fake clock. Site a is its home.
 type fiveSites struct {
 	*rig
-	client                *client.Client
+	client                Payer
+	config                client.Config
 	cores                 map[protocol.Node]*distantCore
 	lost                  map[protocol.Node]*atomic.Bool // its packets vanish
 	conns, writes, copies atomic.Int64
@@ -84,8 +92,9 @@ func withFiveSites(t *testing.T, test func(*testing.T, *fiveSites)) {
 			s.dialled.Store(nodes[address], true)
 			return &watchedConn{Conn: conn, sites: s, lost: s.lost[nodes[address]]}, nil
 		}
-		s.client = must(client.Dial(t.Context(), config))
-		defer s.client.Close()
+		goClient := must(client.Dial(t.Context(), config))
+		defer goClient.Close()
+		s.client, s.config = goClient, config
 		time.Sleep(10 * time.Second)
 		test(t, s)
 	})
@@ -230,4 +239,30 @@ func TestAQuietClientLearnsOfANewMapInSeconds(t *testing.T) {
 			t.Error("it has not learnt of the new issuer")
 		}
 	})
+}
+
+// CheckStallAndLoss has the cluster first stall, as in an election, and then lose any two sites. Its caller is in another package, since the lab imports this one.
+func CheckStallAndLoss(t *testing.T, dial func(context.Context, client.Config) (Payer, error)) {
+	for _, lost := range [][]protocol.Site{{0, 1}, {1, 2}, {3, 4}} {
+		withFiveSites(t, func(t *testing.T, s *fiveSites) {
+			const payments, every = 400, 5 * time.Millisecond
+			plain := must(dial(t.Context(), s.config))
+			defer plain.Close()
+			s.client = plain
+			stall := func(d time.Duration) {
+				for _, core := range s.cores {
+					core.extra.Store(int64(d))
+				}
+			}
+			stall(800 * time.Millisecond)
+			if wait := s.pay(payments, every); wait > 1500*time.Millisecond || s.copies.Load() > 2*payments {
+				t.Errorf("in a stall they take up to %v, and %d copies", wait, s.copies.Load())
+			}
+			stall(0)
+			s.loseSites(true, lost...)
+			if wait := s.pay(payments, every); wait > 1200*time.Millisecond {
+				t.Errorf("without %v they take up to %v", lost, wait)
+			}
+		})
+	}
 }
