@@ -39,7 +39,7 @@ func newTurns(waiting []*Flow) *turns {
 
 // next returns the flow whose job is to be taken now, or nil. A flow of payments that meets no credit has no further turn.
 func (t *turns) next(hasCredit bool) *Flow {
-	done := func(f *Flow) bool { return f.empty() || !f.asks && !hasCredit }
+	done := func(f *Flow) bool { return f.waits(hasCredit) }
 	for len(t.providers) > 0 {
 		p := t.providers[0]
 		if !t.served && !done(p.best) {
