@@ -33,7 +33,13 @@ type Payee struct {
 	To        money.Owner
 	Amount    uint64
 	Reference string // for the payer's statement; it may be empty
+	Provider  string // to which the receipt is delivered, if any: see [ToProvider]
 }
+
+// Line returns what makes two lines the same, which leaves out where their receipts go.
+func (p Payee) Line() Payee { return Payee{To: p.To, Amount: p.Amount, Reference: p.Reference} }
+
+func (p Payee) namesProvider() bool { return p.Provider != "" }
 
 // A PayeeResult is what has become of one line of a list.
 type PayeeResult struct {
@@ -92,7 +98,7 @@ func (k callerKey) namesContents() bool { return k.Name == contentsKeyPrefix+k.T
 
 // Check returns why no wallet of an issuer's money would pay a payee. The issuer may be left zero.
 func (p Payee) Check(issuer money.Owner) error {
-	return cmp.Or(checkAmount(p.Amount), checkOptional("a reference", p.Reference), checkPayable(p.To, issuer))
+	return cmp.Or(checkAmount(p.Amount), checkOptional("a reference", p.Reference), checkProviderName(p.Provider), checkPayable(p.To, issuer))
 }
 
 // checkPayees returns the total, or names the first bad lines.
@@ -216,6 +222,7 @@ func (b *batch) record(results []PayeeResult, p Payment) {
 // until a restore of the cluster has lost some of its lines, or another list has paid some that it had left. Then it pays no more.
 //
 // A list is unfinished until a call has returned its outcome. A new list gives [ErrConflict] if an unfinished one has paid any of its payees.
+// So does one that repeats a line of a finished list, unless it has [After].
 // Without [AlsoKnownAs] or [ContentsKey], a list that differs from the other first waits for it, and is paid if a call under the other's key succeeds meanwhile.
 func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) (_ []PayeeResult, err error) {
 	if o := gatherOptions(options); o.giveUp && !o.dryRun && len(payees) == 0 {
@@ -267,12 +274,16 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 			return nil, maybePaid(err)
 		}
 	}
-	run.unpayable = w.store.checkNotSuccessor(payees, c.Info())
+	run.unpayable = cmp.Or(w.store.checkNotSuccessor(payees, c.Info()), o.unroutable)
 	err = w.update(func(a account) error {
-		if err := run.begin(a, c); err != nil || !o.dryRun {
+		if err := run.begin(a, c); err != nil {
 			return err
+		} else if o.dryRun {
+			return errDryRun // which saves nothing
+		} else if o.unroutable == nil {
+			w.deliverAgain(a, run.batches)
 		}
-		return errDryRun // which saves nothing
+		return nil
 	})
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
@@ -344,6 +355,8 @@ type listRun struct {
 	early     bool     // it has yet to wait for its turn
 	unpayable error    // why no new list may have these payees
 
+	seenThrough map[string]bool // the lists whose callers were told, while this one waited, that they are paid
+
 	knownNew bool
 	doubted  bool     // the wallet may lack some of the list's payments
 	open     []*batch // those to pay or to finish
@@ -412,7 +425,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a))
+		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a, clusterTime(c.Info())))
 	}
 	return use, used, err
 }

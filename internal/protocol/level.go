@@ -21,6 +21,7 @@ var laterKinds = [kindCount]struct {
 	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
 	kindOrdersInColumns: {release.Columns, KindOrders},
 	kindVotesInBitmaps:  {release.Columns, KindVotes},
+	kindCheckWithHints:  {release.Columns, KindCheck},
 }
 
 // LevelOf returns the level that a node needs to take a frame.
