@@ -17,7 +17,7 @@ func (n *node) noteAsked() { n.asked.Store(true) }
 // leadInSight has a leader make way while a job needs its word, and the map does not ask for that: its admin port may be closed
 // to all of the map's replicas. The map may also have no majority, which must cost payments little, so each wait is twice the last.
 func (n *node) leadInSight(ctx context.Context, leads func() bool, makeWay func()) {
-	for waited, patience := time.Duration(0), hiddenPatience; sleep.For(ctx, admin.PollInterval); {
+	for waited, patience := time.Duration(0), hiddenPatience; sleep.UntilBeat(ctx, admin.PollInterval); {
 		switch waited += admin.PollInterval; {
 		case n.asked.Swap(false) || !n.Cluster.Map().AwaitsLeaderOf(n.Self):
 			waited, patience = 0, hiddenPatience

@@ -15,11 +15,15 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/shard"
 )
 
 // limitPoll is the time between a shard replica's questions at its peers' admin ports. Below level 2 it has no other way to learn their limits.
 const limitPoll = timing.Recover
+
+// A replica tells its peers of a new limit at once, and again at every repeatPolls polls, since a frame can be lost and a peer can restart.
+const repeatPolls = int(timing.Settle / admin.PollInterval)
 
 // rooms has the size of set for which each of a shard's replicas has memory. A peer that is away counts with its last.
 type rooms struct {
@@ -29,6 +33,10 @@ type rooms struct {
 
 	mu    sync.Mutex
 	bytes map[protocol.Site]int64
+
+	// Only the loop uses these.
+	told  int64 // our limit, as the peers were last told it
+	polls int   // since it changed
 }
 
 func newRooms(self protocol.Node, sender *env.Sender, measure func() int64) *rooms {
@@ -53,7 +61,7 @@ func (n *node) agreeOnLimit(ctx context.Context, r replicaRole) {
 	for _, peer := range n.peers() {
 		go n.followLimit(ctx, peer, func(limit int64) { r.rooms.note(peer.Site, limit) })
 	}
-	for sleep.For(ctx, admin.PollInterval) { // the replica may open its state afresh at any time
+	for sleep.UntilBeat(ctx, admin.PollInterval) { // the replica may open its state afresh at any time
 		r.rooms.note(n.Self.Site, r.rooms.measure())
 		r.loop.do(r.shareLimits)
 	}
@@ -65,11 +73,23 @@ func (r replicaRole) shareLimits() {
 	if s, open := r.Machine().(*shard.Shard); open {
 		s.SetRoom(own, agreed)
 	}
+	if !r.rooms.dueToTell(own) {
+		return
+	}
 	for site := range protocol.Site(protocol.Sites) {
 		if site != r.Self.Site {
 			r.rooms.sender.Send(r.Self.At(site), r.rooms.sender.Encode(&protocol.Room{SetBytes: own}))
 		}
 	}
+}
+
+// dueToTell counts a poll, and reports whether the peers are to be told our limit.
+func (r *rooms) dueToTell(own int64) bool {
+	if own != r.told {
+		r.told, r.polls = own, 0
+	}
+	r.polls++
+	return r.polls%repeatPolls == 1
 }
 
 // Receive implements [env.Process].
@@ -85,14 +105,16 @@ func (r replicaRole) Receive(from protocol.Node, frame []byte) error {
 	return nil
 }
 
-// followLimit keeps asking a peer for its limit. Until the first answer it asks more often.
+// followLimit keeps asking a peer for its limit, until it has had an answer at level 2 or later. Until the first answer it asks more often.
 func (n *node) followLimit(ctx context.Context, peer protocol.Node, told func(limit int64)) {
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(pause+admin.PollInterval, limitPoll) {
 		asking, cancel := context.WithTimeout(ctx, admin.RequestTimeout)
 		reports := n.admin.GatherAt(asking, map[protocol.Node]cluster.Endpoint{peer: n.Cluster.Endpoint(peer)})
 		if cancel(); len(reports) > 0 && reports[0].Shard != nil {
 			told(reports[0].Shard.LimitBytes)
-			pause = limitPoll
+			if pause = limitPoll; reports[0].Level >= release.Guards && n.Cluster.Map().Topology.Level >= release.Guards {
+				return
+			}
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 // watch starts to dial a replacement when the link is stuck, and stops if it comes
 // unstuck first. So a path that is only slow loses nothing, and one that heals is
-// used at once, and not when TCP next tries it.
-func (l *link) watch() {
+// used at once, and not when TCP next tries it. It reports whether any bytes are still to be acknowledged.
+func (l *link) watch() (awaiting bool) {
 	switch stuck := l.stuck(); {
 	case !stuck && l.stopReplacing != nil:
 		l.stopReplacing()
@@ -19,6 +19,7 @@ func (l *link) watch() {
 		ctx, l.stopReplacing = context.WithCancel(l.ctx)
 		l.transport.running.Go(func() { l.replace(ctx) })
 	}
+	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool { return s.watched.Load() })
 }
 
 // stuck looks at the stripes that are in use, and also notes their lost packets and their queues.

@@ -69,12 +69,13 @@ func (p *padding) linkIsFull(sent int) bool {
 }
 
 // spend has as many cold stripes padded as the traffic since the last call pays for, or else the part of the node's rated traffic that did not come.
-func (p *padding) spend(t *Transport, senders []*sender) {
+// It reports whether padding is under way, or is held back by a full link.
+func (p *padding) spend(t *Transport, senders []*sender) (underWay bool) {
 	earned, sent, rated, spent := int(p.earned.Swap(0)), int(p.sent.Swap(0)), t.ratedBytes(watchInterval), p.debt
 	paid := earned / trafficPerPadding
 	most := max(paid, rated-earned-sent)
 	if p.linkIsFull(sent) || most < leastPaddingBytes {
-		return
+		return p.paused > 0
 	}
 	p.adjustBurst(t, rated)
 	for _, checkers := range [...]bool{false, true} { // those come last, since a site seldom loses both of its own
@@ -95,6 +96,7 @@ func (p *padding) spend(t *Transport, senders []*sender) {
 		}
 	}
 	p.debt = max(spent-most, 0)
+	return spent > 0 || len(p.unjudged) > 0
 }
 
 // adjustBurst keeps a rating that is too high from filling the link. Bursts shrink when they meet a queue, and otherwise grow.

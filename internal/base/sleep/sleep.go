@@ -19,3 +19,15 @@ func For(ctx context.Context, d time.Duration) bool {
 
 // Until is [For] up to a time of day.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// began is the first of this process's beats. Other processes have other beats, so those that ask one node do not all come at once.
+var began = time.Now()
+
+// ToBeat returns the time until the next multiple of a period since the process began. A wake-up costs more than most periodic jobs do,
+// and jobs that wait for the same beat share one.
+func ToBeat(period time.Duration) time.Duration {
+	return period - (time.Since(began)%period+period)%period
+}
+
+// UntilBeat is [For] up to the next beat.
+func UntilBeat(ctx context.Context, period time.Duration) bool { return For(ctx, ToBeat(period)) }
