@@ -22,6 +22,7 @@ var laterKinds = [kindCount]struct {
 	kindOrdersInColumns: {release.Columns, KindOrders},
 	kindVotesInBitmaps:  {release.Columns, KindVotes},
 	kindCheckWithHints:  {release.Columns, KindCheck},
+	kindFoldedView:      {release.Columns, KindView},
 }
 
 // LevelOf returns the level that a node needs to take a frame.
