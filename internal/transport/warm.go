@@ -85,6 +85,7 @@ func (p *padding) spend(t *Transport, senders []*sender) (underWay bool) {
 				continue
 			}
 			for _, s := range l.coldStripes() {
+				underWay = true
 				if r := t.gauge(s.socket.Conn); r.roomBytes >= warmBytes {
 					s.paddings.Store(warmRounds)
 				} else if r.unackBytes == 0 && r.roomBytes >= minWriteBytes && spent-p.debt+r.roomBytes <= max(p.burstBytes, paid) {
@@ -96,7 +97,7 @@ func (p *padding) spend(t *Transport, senders []*sender) (underWay bool) {
 		}
 	}
 	p.debt = max(spent-most, 0)
-	return spent > 0 || len(p.unjudged) > 0
+	return underWay || spent > 0 || len(p.unjudged) > 0
 }
 
 // adjustBurst keeps a rating that is too high from filling the link. Bursts shrink when they meet a queue, and otherwise grow.
