@@ -114,7 +114,7 @@ func (p *Prepare) Bytes() int {
 // Code writes or reads p.
 func (p *Prepare) Code(c *wire.Codec) {
 	if !c.Since(release.Columns) {
-		p.CodeRows(c, nil)
+		p.codeRows(c)
 		return
 	}
 	p.Batch.Code(c)

@@ -4,13 +4,11 @@ import "kestrel.example/kestrel/internal/protocol/wire"
 
 // Below level 3, orders and votes are written a share at a time. This file converts to and from those bytes.
 
-// CodeRows writes or reads p a share at a time, as a shard's checkpoint also does. It
-// writes no hashes for the shares that are not wanted. If wanted is nil, all are.
-func (p *Prepare) CodeRows(c *wire.Codec, wanted []bool) {
+func (p *Prepare) codeRows(c *wire.Codec) {
 	p.Batch.Code(c)
 	for i := range wire.Length(c, &p.Ends, 1) {
 		var share Share
-		if !c.Reading() && (wanted == nil || wanted[i]) {
+		if !c.Reading() {
 			share = p.Share(i)
 		}
 		if share.Code(c); c.Reading() {

@@ -9,7 +9,9 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/replica/witness"
 )
 
 // A plainShard votes as a shard must: on each share by itself, in order. It has only Go's maps.
@@ -149,6 +151,7 @@ func TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime(t *testing.T) {
 			for n := range coins {
 				want.coins[nthCoin(2*n)] = s.set.Add(new(nthCoin(2 * n)))
 			}
+			s.record.Begin(witness.Request{Level: release.Newest - release.Level(seed/2%2)}) // at which it is saved
 			s.ranges.open[0], both[i] = seed%2 == 0, s
 		}
 		some := func(odd uint64) (hashes []protocol.Hash) {

@@ -50,21 +50,10 @@ func (r Replay) Follow(audit uint64) *Follower {
 	f := &Follower{Replay: r, audit: audit, byBatch: map[batchName]*Part{}, placesBefore: slices.Clone(r.ranges.places)}
 	for coordinator, g := range r.groups {
 		for _, b := range g.batches {
-			f.add(uint16(coordinator), b, b.unresolvedShares())
+			f.add(uint16(coordinator), b, b.unresolvedPart().Shares())
 		}
 	}
 	return f
-}
-
-// unresolvedShares returns a batch's shares, of which those that need no Resolve are empty.
-func (b *batch) unresolvedShares() []protocol.Share {
-	shares := slices.Grow([]protocol.Share(nil), len(b.Ends))[:len(b.Ends)]
-	for i := range shares {
-		if b.unresolved[i] {
-			shares[i] = b.Share(i)
-		}
-	}
-	return shares
 }
 
 func (f *Follower) add(coordinator uint16, b *batch, shares []protocol.Share) {
