@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	shardRate    = flag.Int("rate", 500_000, "payments a second in BenchmarkOneShard")
+	oneShardRate = flag.Int("rate", 500_000, "payments a second in BenchmarkOneShard")
 	shardLookups = flag.Int("lookups", 0, "coins that it looks up for each payment")
 	shardBallast = flag.Int64("ballast", 0, "further coins in its set")
 	shardWAN     = flag.String("wan", "none", "its network; any other needs root")
@@ -48,7 +48,7 @@ func BenchmarkOneShard(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(leader.Seconds()/took.Seconds(), "leader-cores")
 	b.ReportMetric(all.Seconds()/took.Seconds(), "group-cores")
-	payments := float64(b.N * *shardRate)
+	payments := float64(b.N * *oneShardRate)
 	b.ReportMetric(payments/took.Seconds(), "payments/s")
 	b.ReportMetric(float64(all.Microseconds())/payments, "µs/payment")
 	for name, waits := range map[string][]time.Duration{"vote": d.voteWaits, "lookup": d.lookupWaits} {
@@ -85,8 +85,8 @@ func startQuiet(b *testing.B, shards int) *local.Cluster {
 			b.Fatal(err)
 		}
 	}
-	l.suit(*shardRate) // with parts enough for the generations
-	l.Dir, l.Ballast, l.Rating = b.TempDir(), *shardBallast, *shardRate
+	l.suit(*oneShardRate) // with parts enough for the generations
+	l.Dir, l.Ballast, l.Rating = b.TempDir(), *shardBallast, *oneShardRate
 	c, err := l.start(b.Context(), &Options{Config: load.Config{Progress: io.Discard}})
 	if err != nil {
 		b.Fatal(err)
@@ -182,7 +182,7 @@ func (d *shardDriver) fill() {
 func (d *shardDriver) second() {
 	beats := int(time.Second / pace.BacklogInterval(1))
 	for range beats {
-		d.beat(*shardRate/beats, 2)
+		d.beat(*oneShardRate/beats, 2)
 	}
 }
 

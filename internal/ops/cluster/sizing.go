@@ -44,9 +44,11 @@ var costs = map[protocol.Role]cost{
 // sentBytes is what the busiest site sends the others for each payment, whether or not two are lost.
 var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 
-// GroupRate is the most payments a second for each group of a kind, however large the hosts. A replica's
-// logic runs on one goroutine, and this is about half of what that can do, so that a backlog soon clears.
-const GroupRate = 100_000
+// CoordinatorRate and ShardRate are the most payments a second for each group, however large the hosts. A replica's logic runs
+// on one goroutine, and these take under half of its time, so a backlog soon clears and a machine that has half its time keeps up.
+const CoordinatorRate, ShardRate = 100_000, 250_000
+
+var groupRates = map[protocol.Role]int{protocol.Coordinator: CoordinatorRate, protocol.Shard: ShardRate}
 
 const (
 	// The peak may take coresShare of a host's cores, and linkShare of a site's link. The rest is for the backlog of a failover.
@@ -131,7 +133,12 @@ func roundUp(x float64) int { return int(math.Ceil(x)) }
 // groups returns how many groups of a role carry the rate, if no replica may need more than a host has.
 func (n Need) groups(role protocol.Role) int {
 	spare := coresShare*(float64(n.HostCores)-costs[role].auditCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
-	return roundUp(float64(n.PaymentsPerSecond) / min(GroupRate, spare*1e6/n.micros(role)))
+	return roundUp(float64(n.PaymentsPerSecond) / min(float64(groupRates[role]), spare*1e6/n.micros(role)))
+}
+
+// leastGroups is [Need.groups] for hosts of any size.
+func (n Need) leastGroups(role protocol.Role) int {
+	return roundUp(float64(n.PaymentsPerSecond) / float64(groupRates[role]))
 }
 
 // validators returns how many each site should have: one on each host that may run one, so that they share the work
@@ -198,8 +205,8 @@ func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error
 		return fmt.Errorf("%d payments a second need %d Mbit/s from a site with gathered leaders, or %d with spread ones, and a site can send %d",
 			n.PaymentsPerSecond, n.mbit(Gathered), n.mbit(Spread), n.SiteMbit)
 	}
-	if least := roundUp(float64(n.PaymentsPerSecond) / GroupRate); min(layout.Coordinators, layout.Shards) < least {
-		return fmt.Errorf("%d payments a second need at least %d coordinators and as many shards", n.PaymentsPerSecond, least)
+	if coordinators, shards := n.leastGroups(protocol.Coordinator), n.leastGroups(protocol.Shard); layout.Coordinators < coordinators || layout.Shards < shards {
+		return fmt.Errorf("%d payments a second need at least %d coordinators and %d shards", n.PaymentsPerSecond, coordinators, shards)
 	}
 	if bytes := n.bytes(layout, protocol.Shard); n.ShardMemoryBytes > 0 && bytes > float64(n.ShardMemoryBytes) {
 		return fmt.Errorf("each of %d shards needs %.1f GiB for %d coins, and may use %d", layout.Shards, bytes/gib, n.Coins, n.ShardMemoryBytes/gib)
