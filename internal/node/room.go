@@ -22,8 +22,8 @@ import (
 // limitPoll is the time between a shard replica's questions at its peers' admin ports. Below level 2 it has no other way to learn their limits.
 const limitPoll = timing.Recover
 
-// A replica tells its peers of a new limit at once, and again at every repeatPolls polls, since a frame can be lost and a peer can restart.
-const repeatPolls = int(timing.Settle / admin.PollInterval)
+// A replica measures its limit, and tells its peers, at one of its polls in pollsPerMeasure. Each time wakes all five.
+const pollsPerMeasure = int(timing.Settle / admin.PollInterval)
 
 // rooms has the size of set for which each of a shard's replicas has memory. A peer that is away counts with its last.
 type rooms struct {
@@ -33,10 +33,6 @@ type rooms struct {
 
 	mu    sync.Mutex
 	bytes map[protocol.Site]int64
-
-	// Only the loop uses these.
-	told  int64 // our limit, as the peers were last told it
-	polls int   // since it changed
 }
 
 func newRooms(self protocol.Node, sender *env.Sender, measure func() int64) *rooms {
@@ -61,35 +57,33 @@ func (n *node) agreeOnLimit(ctx context.Context, r replicaRole) {
 	for _, peer := range n.peers() {
 		go n.followLimit(ctx, peer, func(limit int64) { r.rooms.note(peer.Site, limit) })
 	}
-	for sleep.UntilBeat(ctx, admin.PollInterval) { // the replica may open its state afresh at any time
-		r.rooms.note(n.Self.Site, r.rooms.measure())
-		r.loop.do(r.shareLimits)
+	for polls := 0; sleep.UntilBeat(ctx, admin.PollInterval); polls++ {
+		if polls%pollsPerMeasure == 0 {
+			r.rooms.note(n.Self.Site, r.rooms.measure())
+			r.loop.do(r.shareLimits)
+		} else {
+			r.loop.do(func() { r.setLimits() }) // the replica may open its state afresh at any time
+		}
 	}
 }
 
-// shareLimits gives the peers our limit, and the machine both.
-func (r replicaRole) shareLimits() {
+// setLimits gives the machine both limits, and returns our own.
+func (r replicaRole) setLimits() (own int64) {
 	own, agreed := r.rooms.limits()
 	if s, open := r.Machine().(*shard.Shard); open {
 		s.SetRoom(own, agreed)
 	}
-	if !r.rooms.dueToTell(own) {
-		return
-	}
+	return own
+}
+
+// shareLimits also gives the peers ours.
+func (r replicaRole) shareLimits() {
+	own := r.setLimits()
 	for site := range protocol.Site(protocol.Sites) {
 		if site != r.Self.Site {
 			r.rooms.sender.Send(r.Self.At(site), r.rooms.sender.Encode(&protocol.Room{SetBytes: own}))
 		}
 	}
-}
-
-// dueToTell counts a poll, and reports whether the peers are to be told our limit.
-func (r *rooms) dueToTell(own int64) bool {
-	if own != r.told {
-		r.told, r.polls = own, 0
-	}
-	r.polls++
-	return r.polls%repeatPolls == 1
 }
 
 // Receive implements [env.Process].
