@@ -138,7 +138,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&plan.OutcomeBucketSeconds, "outcome-bucket-seconds", cluster.DefaultOutcomeBucketSeconds, "the span of expiries whose outcomes are sealed together")
 	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.DefaultPlacement), "where leaders should be: gathered or spread")
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
-	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
+	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", cluster.UsualShardBytes>>30, "memory for each shard replica; 0 for no limit; --rate doubles the default if the hosts have room")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
 	flags.Var(&o.anchors, "anchors", "where replicas keep their anchors; add SITE=PLACE for a site that differs (required, but a trial's default is memory)")
 	addLifetime(cmd, &plan.AuthorityLifetime, "how long the certificate authority lasts, and so every credential")
@@ -236,6 +236,10 @@ func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []clu
 	}
 	if !flags.Changed("leaders") {
 		plan.Leaders.Placement = need.Placement()
+	}
+	if !flags.Changed("shard-memory-gib") {
+		need.ShardMemoryBytes = need.ShardMemory(*layout, plan.Leaders, hosts)
+		plan.Tunables.ShardMemoryLimitBytes = need.ShardMemoryBytes
 	}
 	plan.Tunables.PeakPaymentsPerSecond = int64(need.PaymentsPerSecond)
 	*layout, err = need.Layout(*layout, plan.Leaders, hosts)

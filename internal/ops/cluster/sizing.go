@@ -46,7 +46,11 @@ var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 
 // CoordinatorRate and ShardRate are the most payments a second for each group, however large the hosts. A replica's logic runs
 // on one goroutine, and these take under half of its time, so a backlog soon clears and a machine that has half its time keeps up.
-const CoordinatorRate, ShardRate = 100_000, 250_000
+const CoordinatorRate, ShardRate = 150_000, 200_000
+
+// A shard replica's memory limit is UsualShardBytes, or LargeShardBytes if the hosts have room for that. Larger shards
+// would save more groups, but each takes longer to load, to rebuild and to audit. See journal/columns-on-the-wire.md.
+const UsualShardBytes, LargeShardBytes = 8 * gib, 16 * gib
 
 var groupRates = map[protocol.Role]int{protocol.Coordinator: CoordinatorRate, protocol.Shard: ShardRate}
 
@@ -126,6 +130,33 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	layout.Validators = cmp.Or(layout.Validators, n.validators(hosts))
 	layout.Checkers = cmp.Or(layout.Checkers, n.checkers(layout.Validators))
 	return layout, n.check(layout, leaders, hosts)
+}
+
+// ShardMemory returns the limit to give each shard replica. It is the large one only if that saves a group, and
+// every host could hold its shards at that limit beside its other nodes. A shard refuses coins at its limit, and not at its host's.
+func (n Need) ShardMemory(layout protocol.Layout, leaders Leaders, hosts []Host) int64 {
+	n.ShardMemoryBytes = UsualShardBytes
+	usual, _ := n.Layout(layout, leaders, hosts)
+	n.ShardMemoryBytes = LargeShardBytes
+	large, err := n.Layout(layout, leaders, hosts)
+	if err != nil || large.Shards >= usual.Shards {
+		return UsualShardBytes
+	}
+	nodes, err := leaders.Place(large, hosts, DefaultBasePort)
+	if err != nil {
+		return UsualShardBytes
+	}
+	byHost := map[string]float64{}
+	for node, endpoint := range nodes {
+		bytes := n.bytes(large, node.Role)
+		if node.Role == protocol.Shard {
+			bytes = LargeShardBytes
+		}
+		if byHost[endpoint.Host] += bytes; byHost[endpoint.Host] > float64(n.HostMemoryBytes) {
+			return UsualShardBytes
+		}
+	}
+	return LargeShardBytes
 }
 
 func roundUp(x float64) int { return int(math.Ceil(x)) }

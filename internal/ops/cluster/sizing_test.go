@@ -20,6 +20,7 @@ func usualNeed(rate int) Need {
 // fewestHosts returns the first number of hosts at each site that a need fits, and its layout.
 func fewestHosts(t *testing.T, n Need) (int, protocol.Layout) {
 	for hosts := 1; hosts <= 100; hosts++ {
+		n.ShardMemoryBytes = n.ShardMemory(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(hosts))
 		if layout, err := n.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(hosts)); err == nil {
 			return hosts, layout
 		}
@@ -52,6 +53,25 @@ func TestThePeakNeedsThreeHostsOfEightCoresAtEachSite(t *testing.T) {
 		}
 		if _, err := need.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, KeepHostsForCheckers(hostsAtEachSite(3))); err != nil {
 			t.Errorf("with IFMA %t and a host for the checkers: %v", need.IFMA, err)
+		}
+	}
+}
+
+// Two shards of 16 GiB would fit on a host of 32 with the coins that they have at first, and exhaust it before they were full.
+func TestShardsAreLargeOnlyIfTheirHostsCouldHoldThemFull(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts, shards int
+		coins, want   int64
+	}{
+		"a host for each":     {hosts: 3, coins: 800_000_000, want: LargeShardBytes},
+		"two on a host":       {hosts: 2, coins: 800_000_000, want: UsualShardBytes},
+		"no group is saved":   {hosts: 3, coins: 1_000_000, want: UsualShardBytes},
+		"the number is given": {hosts: 8, shards: 8, coins: 800_000_000, want: UsualShardBytes},
+	} {
+		need := usualNeed(10_000)
+		need.Coins = c.coins
+		if got := need.ShardMemory(protocol.Layout{Shards: c.shards}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(c.hosts)); got != c.want {
+			t.Errorf("%s: a shard gets %d GiB, want %d", name, got/gib, c.want/gib)
 		}
 	}
 }
