@@ -83,6 +83,8 @@ The aim is 2 ms, so the slices were then halved. **Three things still take a who
 
 ## What the next level can do
 
+[The first of these has since been built](columns-on-the-wire.md).
+
 **Columns on the wire.** `protocol.Work` is what a shard carries out, and `Work.Read` makes it from today's bytes. A new level needs only another branch in `Read`, and a writer. The old branch stays for old logs.
 Reading then copies nothing, which by the profile saves about a tenth. The shard's leader still decodes `Orders` into shares, sums them twice and encodes them again; it should queue `Work`. `Columns.Write` keeps the checkpoint's form of a batch.
 

@@ -1,6 +1,6 @@
 # How many groups, and what a site needs
 
-2027-01-08. Current, but [validators and checkers without IFMA](avx2.md#prices-and-sizes) now cost about half. It replaces the costs in [the journal of large clusters](runs/scale.md#what-a-node-costs).
+2027-01-08. Current, but [validators and checkers without IFMA](avx2.md#prices-and-sizes) now cost about half, and [groups are larger](columns-on-the-wire.md#sizes). It replaces the costs in [the journal of large clusters](runs/scale.md#what-a-node-costs).
 
 **Problem.** `kestrel init` and the benchmark gave a group 90,000 payments a second, though a replica now does far less for each. They knew nothing of links or of IFMA,
 and counted a checker at a quarter of what it takes without IFMA.
