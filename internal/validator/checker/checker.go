@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -19,8 +20,8 @@ import (
 const (
 	// maxQueuedBytes bounds one validator's requests that wait. Further ones are dropped, and it turns to another checker.
 	maxQueuedBytes = 4 << 20
-	// longestWait is how long a request may wait. Its validator would give it up before the answer came.
-	longestWait = giveUpAfter * 3 / 4
+	// longestWait is how long a request may wait behind others. Its validator then gives it up, whatever the checker answers meanwhile.
+	longestWait = timing.Recover
 	// backlogBytes is more than one core works off in a few milliseconds.
 	backlogBytes = 2 * protocol.MaxCheckBytes
 	// leastRequestBytes is what a request counts for at the least, in a queue and in a validator's share.
@@ -105,13 +106,18 @@ func (c *Checker) Receive(from protocol.Node, frame []byte) error {
 	case *protocol.KeyAsk:
 		c.send(from, &protocol.Key{Nonce: m.Nonce, Secret: c.key})
 	case *protocol.Check:
-		weight := len(frame)
-		for _, payment := range m.Payments {
-			weight += money.Weight(payment) - len(payment)
-		}
-		c.enqueue(from, queued{m, max(weight, leastRequestBytes), c.env.Now()})
+		c.enqueue(from, queued{m, queuedBytes(m, frame), c.env.Now()})
 	}
 	return nil
+}
+
+// queuedBytes returns what a request counts for.
+func queuedBytes(m *protocol.Check, frame []byte) int {
+	weight := len(frame)
+	for _, payment := range m.Payments {
+		weight += money.Weight(payment) - len(payment)
+	}
+	return max(weight, leastRequestBytes)
 }
 
 // enqueue also makes a request with no payments wait its turn, so that its answer shows how long one with payments would take.

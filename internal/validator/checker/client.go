@@ -18,6 +18,9 @@ import (
 //
 // While a checker goes on answering, only one late request is copied at a time, and copies come from a budget of a sixteenth
 // of the requests. All may be short of cores alike, and copies would add to that.
+//
+// Lateness alone repeats nothing. A checker takes a validator's requests in order, so one that has just answered an earlier request has
+// not lost this one, which is not given up. And a validator keeps back what would not fit in the checker's queue.
 
 const (
 	// RequestBytes is how much a caller should gather for one request while more is to come. That is enough for
@@ -28,8 +31,10 @@ const (
 	patience = timing.Tick
 	// trialEvery is how often a checker that is late, but at work, has one of its requests copied. It delays no copy by more than that.
 	trialEvery = timing.Repeat
-	// giveUpAfter is how long a request may take in all, beyond two round trips to the checker that it went to first.
+	// giveUpAfter is how long a request may wait since it was made or an earlier one was answered, beyond two round trips.
 	giveUpAfter = timing.Failover
+	// windowBytes bounds the requests that have been sent and not answered. It leaves room in a checker's queue for some that were given up.
+	windowBytes = maxQueuedBytes * 3 / 4
 	// A checker is pinged at busyPings while it is unknown, or better than the one in use, and otherwise at quietPings, which keeps its link open.
 	busyPings, quietPings = timing.Repeat, timing.Recover / 2
 	// calmTime is how long a better checker must have been prompt before it is used again.
@@ -52,7 +57,9 @@ type Client struct {
 	lost       bool // no checker has answered yet, or since a request was given up
 	requests   []*request
 	nextID     uint64
-	copyDebt   int // [copyPrice] for each copy, less one for each request
+	copyDebt   int           // [copyPrice] for each copy, less one for each request
+	took       time.Duration // by the latest request, up to a bound
+	timer      timer
 	wake       time.Duration
 }
 
@@ -66,8 +73,12 @@ type candidate struct {
 	workingUntil time.Duration // its latest answer with stamps shows that it is at work until then
 	nextTrial    time.Duration
 
-	pings  [4]ping // the latest first
-	pinged int     // since its last answer
+	pings    [4]ping       // the latest first
+	pinged   int           // since its last answer
+	pingTook time.Duration // about the most that they have lately taken
+
+	avoided      int
+	avoidedUntil time.Duration
 
 	doubts                  int
 	doubtedUntil, refusedAt time.Duration
@@ -89,12 +100,14 @@ type call struct {
 }
 
 type request struct {
-	id                       uint64
-	frame                    []byte
-	call                     *call
-	stamps                   []protocol.Stamp // its part of the call's
-	asked                    []*candidate
-	madeAt, copyAt, giveUpAt time.Duration
+	id                        uint64
+	frame                     []byte
+	call                      *call
+	stamps                    []protocol.Stamp // its part of the call's
+	bytes                     int              // that it counts for in a queue
+	asked                     []*candidate     // none while it is kept back
+	madeAt, sentAt            time.Duration
+	askedAt, copyAt, giveUpAt time.Duration // of its latest copy, its next, and its end
 }
 
 // NewClient returns a client that knows no checker until it has a topology.
@@ -152,7 +165,8 @@ func (c *Client) Answering() []protocol.Node {
 	return nodes
 }
 
-// Stamp gets a stamp for each of some payments, and replies once, within a few seconds. A stamp is zero if no checker has answered,
+// Stamp gets a stamp for each of some payments, and replies once: within a few seconds, unless a checker is at work on earlier ones.
+// A stamp is zero if no checker has answered,
 // and has a zero seal if one has refused. But while the cluster needs no stamps, the reply is nil unless all have come.
 // The hints are those of [protocol.Check].
 func (c *Client) Stamp(payments, hints [][]byte, groupSize int, reply func([]protocol.Stamp)) {
@@ -167,15 +181,29 @@ func (c *Client) Stamp(payments, hints [][]byte, groupSize int, reply func([]pro
 		}
 		c.nextID, whole.left = c.nextID+1, whole.left+1
 		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], madeAt: now, giveUpAt: now + giveUpAfter + 2*c.current.trip}
-		r.frame = c.env.Encode(&protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to], Hints: hints[min(from, len(hints)):min(to, len(hints))]})
+		m := &protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to], Hints: hints[min(from, len(hints)):min(to, len(hints))]}
+		r.frame = c.env.Encode(m)
+		r.bytes, c.wake = queuedBytes(m, r.frame), min(c.wake, r.giveUpAt)
 		c.requests, c.copyDebt = append(c.requests, r), max(c.copyDebt-1, 0)
-		c.ask(now, r, c.current)
+	}
+	c.fillWindow(now)
+}
+
+// fillWindow sends the requests that have room, in order.
+func (c *Client) fillWindow(now time.Duration) {
+	sent := 0
+	for _, r := range c.requests {
+		if len(r.asked) == 0 && sent < windowBytes {
+			r.sentAt = now
+			c.ask(now, r, c.current)
+		}
+		sent += r.bytes
 	}
 }
 
 func (c *Client) ask(now time.Duration, r *request, k *candidate) {
 	r.copyAt = now + timing.Backoff(patience, timing.Repeat, len(r.asked)/triesPerSite) + k.trip
-	r.asked, c.wake = append(r.asked, k), min(c.wake, r.copyAt)
+	r.asked, r.askedAt, c.wake = append(r.asked, k), now, min(c.wake, r.copyAt)
 	c.env.Send(k.node, r.frame)
 }
 
@@ -209,24 +237,30 @@ func (c *Client) find(node protocol.Node) *candidate {
 }
 
 // best returns the checker to try next, apart from some, or nil if there is none.
-func (c *Client) best(except []*candidate) (best *candidate) {
+func (c *Client) best(except []*candidate) *candidate {
+	return c.bestOf(func(k *candidate) bool { return !slices.Contains(except, k) }, except)
+}
+
+func (c *Client) bestOf(eligible func(*candidate) bool, asked []*candidate) (best *candidate) {
 	now := c.env.Now()
 	var tried [protocol.Sites]int
-	for _, k := range except {
+	for _, k := range asked {
 		tried[k.node.Site]++
 	}
-	rank := func(k *candidate) (n int) {
+	rank := func(k *candidate) int {
 		late := k.silent() || k.late && k.node.Site != c.self.Site // one of our own may only have been held up for a moment
-		if late || tried[k.node.Site] >= triesPerSite {
-			n = 1
+		switch {
+		case now < k.doubtedUntil:
+			return 3
+		case late || tried[k.node.Site] >= triesPerSite:
+			return 2
+		case now < k.avoidedUntil:
+			return 1
 		}
-		if now < k.doubtedUntil {
-			n = 2
-		}
-		return n
+		return 0
 	}
 	for _, k := range c.candidates {
-		if !slices.Contains(except, k) && (best == nil || cmp.Or(rank(k)-rank(best), cmp.Compare(c.distance(k), c.distance(best))) < 0) {
+		if eligible(k) && (best == nil || cmp.Or(rank(k)-rank(best), cmp.Compare(c.distance(k), c.distance(best))) < 0) {
 			best = k
 		}
 	}
@@ -255,7 +289,8 @@ func (c *Client) Receive(from protocol.Node, m *protocol.Checked) error {
 		return nil
 	}
 	if len(m.Seals) > 0 {
-		k.workingUntil = max(k.workingUntil, now+patience+k.trip)
+		k.workingUntil = max(k.workingUntil, now+max(patience+k.trip, c.took))
+		c.keepWaiting(now, k, m.ID)
 	}
 	for i, p := range k.pings {
 		if p.id == m.ID {
@@ -271,16 +306,29 @@ func (c *Client) Receive(from protocol.Node, m *protocol.Checked) error {
 	if len(m.Seals) != len(r.stamps) {
 		return errors.New("a checker's answer does not fit the question")
 	}
-	k.workingUntil = max(k.workingUntil, now+min(now-r.madeAt, trialEvery)) // when cores are short, answers are slow and come in lumps
+	c.took = min(now-r.sentAt, giveUpAfter/2)
+	k.workingUntil = max(k.workingUntil, now+c.took) // when cores are short, answers are slow and come in lumps
 	for i, seal := range m.Seals {
 		r.stamps[i] = protocol.NewStamp(from, seal)
 	}
 	if c.heard(now, k); now >= k.doubtedUntil && k != r.asked[0] && slices.Contains(r.asked, c.current) {
 		c.current, c.wake = k, 0
+	} else if k == c.current && k == r.asked[0] {
+		c.timed(now, now-r.sentAt)
 	}
 	c.requests = slices.Delete(c.requests, at, at+1)
+	c.fillWindow(now)
 	c.end(r)
 	return nil
+}
+
+// keepWaiting gives more time to the requests behind one that a checker has answered. That one may have been given up, or answered by another.
+func (c *Client) keepWaiting(now time.Duration, k *candidate, answered uint64) {
+	for _, r := range c.requests {
+		if r.id > answered && (len(r.asked) == 0 || slices.Contains(r.asked, k)) {
+			r.giveUpAt = max(r.giveUpAt, min(now+giveUpAfter+2*k.trip, r.madeAt+longestWait))
+		}
+	}
 }
 
 func (c *Client) heard(now time.Duration, k *candidate) {
@@ -294,6 +342,7 @@ func (c *Client) ponged(now time.Duration, k *candidate, took time.Duration) {
 	if k.node.Site != c.self.Site { // within a site the round trip is nothing, and any wait is the checker's
 		k.trip = min(took, cmp.Or(k.trip*5/4, took))
 	}
+	k.pingTook = max(took, (k.pingTook+took)/2)
 	if c.heard(now, k); took > k.trip+patience {
 		k.calmSince = now
 	}
@@ -301,7 +350,7 @@ func (c *Client) ponged(now time.Duration, k *candidate, took time.Duration) {
 	case now < k.doubtedUntil:
 	case in.silent(), now < in.doubtedUntil:
 		c.current, c.wake = c.best(nil), 0
-	case c.better(k) && now-k.calmSince >= calmTime:
+	case c.better(k) && now-k.calmSince >= calmTime && now >= k.avoidedUntil:
 		c.current, c.wake = k, 0
 	}
 }
@@ -333,6 +382,10 @@ func (c *Client) Step() time.Duration {
 			overdue = append(overdue, r)
 			return true
 		}
+		if len(r.asked) == 0 {
+			c.wake = min(c.wake, r.giveUpAt)
+			return false
+		}
 		if now >= c.copyDue(r) {
 			r.asked[len(r.asked)-1].late = true
 			c.copyDebt = min(c.copyDebt+copyPrice, savedCopies*copyPrice)
@@ -346,6 +399,7 @@ func (c *Client) Step() time.Duration {
 		c.wake = min(c.wake, c.copyDue(r), r.giveUpAt)
 		return false
 	})
+	c.fillWindow(now)
 	for _, r := range overdue {
 		r.call.failed, c.lost = true, true
 		c.end(r)
@@ -356,7 +410,11 @@ func (c *Client) Step() time.Duration {
 // copyDue returns when a request is next to be copied.
 func (c *Client) copyDue(r *request) time.Duration {
 	if c.copyDebt > (savedCopies-1)*copyPrice { // only silence is worth a copy
-		return max(r.copyAt, r.asked[len(r.asked)-1].workingUntil) + trialEvery
+		due := max(r.copyAt, r.askedAt+c.took)
+		for _, k := range r.asked {
+			due = max(due, k.workingUntil)
+		}
+		return due + trialEvery
 	}
 	if k := c.current; slices.Contains(r.asked, k) {
 		return max(r.copyAt, min(k.workingUntil, k.nextTrial, r.copyAt+trialEvery))
@@ -367,7 +425,7 @@ func (c *Client) copyDue(r *request) time.Duration {
 // ping sends a checker an empty request if one is due, and returns when the next is.
 func (c *Client) ping(now time.Duration, k *candidate) (next time.Duration) {
 	interval := quietPings
-	if !k.heard || k.late || k.pinged > 0 || c.better(k) {
+	if !k.heard || k.late || k.pinged > 0 || c.better(k) || c.slow(now) {
 		interval = timing.Backoff(busyPings, timing.Failover, k.pinged/len(k.pings))
 	}
 	if last := k.pings[0].sentAt; last > 0 && now < last+interval {
