@@ -1714,6 +1714,106 @@ func (x *Attestation) GetSignature() []byte {
 	return nil
 }
 
+type DirectoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in its credentials.
+	Provider      string `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryRequest) Reset() {
+	*x = DirectoryRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryRequest) ProtoMessage() {}
+
+func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
+func (*DirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DirectoryRequest) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+// DirectoryResponse is empty for a name that no provider has.
+type DirectoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where it serves kestrel.wallet.v1.DeliveryService, as host:port. Try each in turn.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The serials of its certificates that are accepted, in lower-case hexadecimal.
+	Serials       []string `protobuf:"bytes,2,rep,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryResponse) Reset() {
+	*x = DirectoryResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryResponse) ProtoMessage() {}
+
+func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
+func (*DirectoryResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DirectoryResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *DirectoryResponse) GetSerials() []string {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 type AdvanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed bytes, as package internal/provider/turn defines them.
@@ -1724,7 +1824,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1836,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1849,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdvanceRequest) GetAdvance() []byte {
@@ -1772,7 +1872,7 @@ type AdvanceResponse struct {
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1884,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1897,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdvanceResponse) GetVerdict() TurnVerdict {
@@ -1838,7 +1938,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1950,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1963,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -1883,7 +1983,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1995,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2008,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -2027,7 +2127,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"*\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\".\n" +
+	"\x10DirectoryRequest\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\"K\n" +
+	"\x11DirectoryResponse\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\tR\aserials\"*\n" +
 	"\x0eAdvanceRequest\x12\x18\n" +
 	"\aadvance\x18\x01 \x01(\fR\aadvance\"\x8e\x01\n" +
 	"\x0fAdvanceResponse\x121\n" +
@@ -2086,14 +2191,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11TURN_VERDICT_LOST\x10\x02\x12\x19\n" +
 	"\x15TURN_VERDICT_RESTORED\x10\x03\x12\x15\n" +
 	"\x11TURN_VERDICT_FULL\x10\x04\x12\x1b\n" +
-	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xd5\x04\n" +
+	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xa4\x05\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\tDirectory\x12\x1c.kestrel.v1.DirectoryRequest\x1a\x1d.kestrel.v1.DirectoryResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\aAdvance\x12\x1a.kestrel.v1.AdvanceRequest\x1a\x1b.kestrel.v1.AdvanceResponse\"\x03\x90\x02\x02B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
@@ -2110,7 +2216,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -2137,10 +2243,12 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*ProofsResponse)(nil),       // 22: kestrel.v1.ProofsResponse
 	(*Proof)(nil),                // 23: kestrel.v1.Proof
 	(*Attestation)(nil),          // 24: kestrel.v1.Attestation
-	(*AdvanceRequest)(nil),       // 25: kestrel.v1.AdvanceRequest
-	(*AdvanceResponse)(nil),      // 26: kestrel.v1.AdvanceResponse
-	(*LineageRequest)(nil),       // 27: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 28: kestrel.v1.LineageResponse
+	(*DirectoryRequest)(nil),     // 25: kestrel.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),    // 26: kestrel.v1.DirectoryResponse
+	(*AdvanceRequest)(nil),       // 27: kestrel.v1.AdvanceRequest
+	(*AdvanceResponse)(nil),      // 28: kestrel.v1.AdvanceResponse
+	(*LineageRequest)(nil),       // 29: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 30: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	9,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -2166,18 +2274,20 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	15, // 20: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
 	19, // 21: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
 	21, // 22: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	27, // 23: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	25, // 24: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
-	5,  // 25: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	11, // 26: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	13, // 27: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	16, // 28: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	20, // 29: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	22, // 30: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	28, // 31: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	26, // 32: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
+	25, // 23: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
+	29, // 24: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	27, // 25: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
+	5,  // 26: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	11, // 27: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	13, // 28: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	16, // 29: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	20, // 30: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	22, // 31: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	26, // 32: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
+	30, // 33: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	28, // 34: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2195,7 +2305,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
