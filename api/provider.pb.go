@@ -848,7 +848,9 @@ type SubmitRequest struct {
 	// The canonical bytes of a signed payment.
 	Payment []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
 	// As in SubmitStreamRequest.
-	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// As in SubmitStreamRequest.
+	Hints         []byte `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +897,13 @@ func (x *SubmitRequest) GetAgeMs() uint32 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetHints() []byte {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
 }
 
 type SubmitResponse struct {
@@ -980,7 +989,10 @@ type SubmitStreamRequest struct {
 	// Asks what becomes of payments that were sent to another site. Each takes 40 bytes: the expiry as eight, big-endian, and the digest.
 	// They are numbered and answered like payments, and a message has only one sort. An answer is as from Outcomes, but
 	// "undecided" comes only after half a second. Send none until a response has had takes_refs.
-	Refs          []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	// Optional. For each payment in turn, one byte that counts its hints, and then 64 bytes for each: see "Signatures" in docs/protocol.md.
+	// They make the payments cheaper to check. No answer depends on them, whatever they hold.
+	Hints         []byte `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1051,13 @@ func (x *SubmitStreamRequest) GetPadding() []byte {
 func (x *SubmitStreamRequest) GetRefs() []byte {
 	if x != nil {
 		return x.Refs
+	}
+	return nil
+}
+
+func (x *SubmitStreamRequest) GetHints() []byte {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -2071,20 +2090,22 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11max_payment_bytes\x18\x05 \x01(\rR\x0fmaxPaymentBytes\x12\x1b\n" +
 	"\tmax_value\x18\x06 \x01(\x04R\bmaxValue\x12*\n" +
 	"\x11max_request_items\x18\a \x01(\rR\x0fmaxRequestItems\x12*\n" +
-	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\"@\n" +
+	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\"V\n" +
 	"\rSubmitRequest\x12\x18\n" +
 	"\apayment\x18\x01 \x01(\fR\apayment\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x90\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x14\n" +
+	"\x05hints\x18\x03 \x01(\fR\x05hints\"\x90\x01\n" +
 	"\x0eSubmitResponse\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\x8c\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
-	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xde\x01\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\x12\x14\n" +
+	"\x05hints\x18\x05 \x01(\fR\x05hints\"\xde\x01\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +

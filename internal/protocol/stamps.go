@@ -45,10 +45,19 @@ func codeStamps(c *wire.Codec, swaps []Swap) {
 }
 
 // A [Check] ends with the payment that takes it to either of these, so that none holds a checker's worker for long.
+// A signature costs least in a large request, so a validator's usual batch should fit in one.
 const (
-	MaxCheckBytes    = 256 << 10
+	MaxCheckBytes    = 512 << 10
 	MaxCheckPayments = 2048
 )
+
+// MaxCheckBytesAt returns what [MaxCheckBytes] is at a level.
+func MaxCheckBytesAt(level release.Level) int {
+	if level < release.Columns {
+		return MaxCheckBytes / 2
+	}
+	return MaxCheckBytes
+}
 
 // A Check asks a checker for the stamps of some payments. With none it only asks whether the checker answers.
 type Check struct {
@@ -80,7 +89,7 @@ func (m *Check) Code(c *wire.Codec) {
 		m.Payments = make([][]byte, n)
 	}
 	for i := range m.Payments {
-		c.Require(bytes < MaxCheckBytes)
+		c.Require(bytes < MaxCheckBytesAt(c.Level()))
 		c.Bytes(&m.Payments[i])
 		bytes += len(m.Payments[i])
 	}

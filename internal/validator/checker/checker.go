@@ -23,7 +23,7 @@ const (
 	// longestWait is how long a request may wait behind others. Its validator then gives it up, whatever the checker answers meanwhile.
 	longestWait = timing.Recover
 	// backlogBytes is more than one core works off in a few milliseconds.
-	backlogBytes = 2 * protocol.MaxCheckBytes
+	backlogBytes = protocol.MaxCheckBytes
 	// leastRequestBytes is what a request counts for at the least, in a queue and in a validator's share.
 	leastRequestBytes = 4 << 10
 )

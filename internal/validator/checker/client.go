@@ -24,7 +24,7 @@ import (
 
 const (
 	// RequestBytes is how much a caller should gather for one request while more is to come. That is enough for
-	// signatures to be at their cheapest, and little enough for the last request of a batch to take about 2 ms.
+	// signatures to be at their cheapest, and little enough for the last request of a batch to take about 3 ms.
 	RequestBytes = protocol.MaxCheckBytes * 3 / 4
 
 	// patience is how long a checker may take beyond the round trip to it.
@@ -175,8 +175,9 @@ func (c *Client) Stamp(payments, hints [][]byte, groupSize int, reply func([]pro
 		return
 	}
 	now, whole := c.env.Now(), &call{stamps: make([]protocol.Stamp, len(payments)), reply: reply}
+	most := protocol.MaxCheckBytesAt(c.env.Level())
 	for from, to := 0, 0; from < len(payments); from = to {
-		for bytes := 0; to < len(payments) && bytes < protocol.MaxCheckBytes && to-from < protocol.MaxCheckPayments; to++ {
+		for bytes := 0; to < len(payments) && bytes < most && to-from < protocol.MaxCheckPayments; to++ {
 			bytes += money.Weight(payments[to])
 		}
 		c.nextID, whole.left = c.nextID+1, whole.left+1

@@ -88,7 +88,7 @@ func (s providerService) Submit(ctx context.Context, r *connect.Request[api.Subm
 		return nil, refusal(connect.CodeInvalidArgument, `the field "payment" is missing`)
 	}
 	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
-	payment := s.newSubmission(callOf(ctx).account, [][]byte{r.Msg.Payment}, r.Msg.AgeMs, answers.put)
+	payment := s.newSubmission(callOf(ctx).account, [][]byte{r.Msg.Payment}, r.Msg.AgeMs, answers.put).hinted(r.Msg.Hints)
 	var idSum guard.Sum
 	payment.decoded = func(id money.ID, err error) {
 		if money.ReasonOf(err) != 0 {
