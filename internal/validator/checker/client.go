@@ -76,6 +76,7 @@ type candidate struct {
 	pings    [4]ping       // the latest first
 	pinged   int           // since its last answer
 	pingTook time.Duration // about the most that they have lately taken
+	quickest time.Duration // and the least that they ever have
 
 	avoided      int
 	avoidedUntil time.Duration
@@ -343,7 +344,7 @@ func (c *Client) ponged(now time.Duration, k *candidate, took time.Duration) {
 	if k.node.Site != c.self.Site { // within a site the round trip is nothing, and any wait is the checker's
 		k.trip = min(took, cmp.Or(k.trip*5/4, took))
 	}
-	k.pingTook = max(took, (k.pingTook+took)/2)
+	k.pingTook, k.quickest = max(took, (k.pingTook+took)/2), min(took, cmp.Or(k.quickest, took))
 	if c.heard(now, k); took > k.trip+patience {
 		k.calmSince = now
 	}

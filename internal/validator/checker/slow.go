@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A checker that is slow, and not very slow, answers before the copies do, since they began later. So a validator also times
-// the one in use, and avoids it if another's pings are clearly quicker. If all are slow alike, so are their pings, and it stays.
+// the one in use, and avoids it if another's pings are clearly quicker. It stays if several sites are slow alike: moving their work about would only fill the links.
 
 const (
 	// timedPeriod is the time over which a checker's answers are averaged. In its second slow period in a row, the others' pings are fresh.
@@ -50,11 +51,22 @@ func (c *Client) timed(now, took time.Duration) {
 	quicker := func(other *candidate) bool {
 		return other != k && other.heard && !other.late && now >= max(other.avoidedUntil, other.doubtedUntil) && (other.pingTook+usualWork)*5/4 < mean
 	}
-	if wasSlow && slices.ContainsFunc(c.candidates, quicker) {
+	if wasSlow && !c.slowElsewhere() && slices.ContainsFunc(c.candidates, quicker) {
 		if now-k.avoidedUntil > longestAvoided {
 			k.avoided = 0
 		}
 		k.avoidedUntil, k.avoided = now+timing.Backoff(leastAvoided, longestAvoided, k.avoided), k.avoided+1
 		c.current = c.bestOf(quicker, nil)
 	}
+}
+
+// slowElsewhere reports whether checkers keep pings waiting at two sites besides that of the one in use.
+func (c *Client) slowElsewhere() bool {
+	slow := map[protocol.Site]bool{}
+	for _, k := range c.candidates {
+		if k.node.Site != c.current.node.Site && (k.late || k.pingTook > k.quickest+patience/2) {
+			slow[k.node.Site] = true
+		}
+	}
+	return len(slow) >= 2
 }
