@@ -123,7 +123,7 @@ The median machine computed for 9% of the time, spent 12% in the kernel and 1% w
 2. **Finishing work waits behind new work.** Testimonies and votes share a line of the loop with questions. A coordinator's witness took 114 ms where a shard's took 21, over the same links, and a follower applied an entry in 2.5 ms.
    We infer the line from that, and have not tried giving them their own.
 3. **A backlog still ends terms.** Once five sites were back and a leader's tunnel carried 700 to 950 Mbit/s, followers evicted sound leaders, 5 and 13 times in two runs, and blame then moved the rest round the sites.
-4. **A slow checker keeps its site's work.** Its stamps took 75 to 170 ms.
+4. **A slow checker keeps its site's work.** Its stamps took 75 to 170 ms. Since [mended](bugs/4000-late-stamps-keep-a-starved-cluster-down.md#a-slow-checker-kept-its-work), in simulation.
 5. **The rig.** A generator needs more than eight shared cores once it holds a backlog. Use two for each site.
 
 ### Wrong guesses

@@ -1,6 +1,6 @@
 # 4000. Late stamps keep a cluster down that is short of cores
 
-Open. 2027-01-10. No run is known to have had a wrong answer, but most were stopped before their last audit. **1952eb96 collapses too.**
+Mended in part. 2027-01-10. No run is known to have had a wrong answer, but most were stopped before their last audit. **1952eb96 collapses too.**
 
 ## How it showed
 
@@ -42,5 +42,39 @@ Leaders were lost in several collapses. In the outside check's worst run the fir
 Waiting 8 s for a stamp (a392acfc, reverted) removed those refusals, and more runs came back. But six runs each are no proof, and on slower cores it collapsed as before. **So it is one cause, and not the only one.**
 We did not trace the others. That constant also says how soon a validator gives up on checkers that are dead.
 
-We would next keep a request for as long as its checker goes on answering. The eight batches that may lack stamps would then hold the rest back, unverified.
-The checker must then keep old requests too, and one of 1952eb96 does not. That has not been built, and no test shows this bug but the command above.
+## The repair
+
+**A request's patience runs from the last answer to one ahead of it.** A checker takes a validator's requests in order, so while it answers earlier ones it has not lost this one.
+Both sides keep a request for up to 10 s. The eight batches that may lack stamps then hold the rest back, unverified. A validator still gives up after a second of silence.
+It also keeps back what would not fit in the checker's queue of 4 MiB, which eight large batches overflowed. A checker of 1952eb96 still drops old requests, and those are given up as before.
+
+`TestLateStampsRepeatNoWork` makes all ten checkers slow for a minute, on a simulated clock.
+
+| | stamped | given up | verified by checkers |
+|---|---|---|---|
+| 8 small batches wait, 400 ms each: before | 51 | 436 | 462 |
+| with the new patience | 240 | 0 | 531 |
+| and no copy while any checker that was asked is at work | 293 | 0 | 375 |
+| and "at work" lasts as long as answers have lately taken, also after one that lost its race | 306 | 0 | 325 |
+| 40 large batches wait, 60 ms each: before | 1,060 | 1,565 | 1,214 |
+| with all of those | 1,481 | 0 | 1,574 |
+
+We had guessed that the patience was all. But an answer that came after its copy's counted as 50 ms of work, so a slow checker looked silent, and all its requests were copied.
+
+## A slow checker kept its work
+
+On separate machines [a site's stamps took 75 to 170 ms](../where-the-time-goes.md), and nothing moved them. A copy begins 50 ms late, so it loses to a checker that is only that slow.
+A validator now times the checker in use. After two slow half seconds it turns to one whose pings are clearly quicker, for 4 s, and for up to 32 s if that recurs.
+With a site's checkers at 80 ms and the next site 40 ms away, eight waits in ten fell from 80 ms to 41.
+
+The first version made the simulator's `half-cores` worse, and failed its test. Every checker was slow, so validators moved their stamps between sites, and filled the links.
+
+| seeds 1 and 2 | settled after the fault | backlog |
+|---|---|---|
+| never moving | 0.98, 0.98 | 14 s |
+| moving to any quicker checker | 0.90, 0.88 | 21 s |
+| **staying if checkers at two other sites keep pings waiting** | 0.98, 0.98 | 14 s |
+
+## What is left
+
+The other causes were not traced. On two cores of a crowded machine, neither a3b41ce9 nor the repair carried the load, in one run each.
