@@ -15,11 +15,15 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/shard"
 )
 
 // limitPoll is the time between a shard replica's questions at its peers' admin ports. Below level 2 it has no other way to learn their limits.
 const limitPoll = timing.Recover
+
+// A replica measures its limit, and tells its peers, at one of its polls in pollsPerMeasure. Each time wakes all five.
+const pollsPerMeasure = int(timing.Settle / admin.PollInterval)
 
 // rooms has the size of set for which each of a shard's replicas has memory. A peer that is away counts with its last.
 type rooms struct {
@@ -53,18 +57,28 @@ func (n *node) agreeOnLimit(ctx context.Context, r replicaRole) {
 	for _, peer := range n.peers() {
 		go n.followLimit(ctx, peer, func(limit int64) { r.rooms.note(peer.Site, limit) })
 	}
-	for sleep.For(ctx, admin.PollInterval) { // the replica may open its state afresh at any time
-		r.rooms.note(n.Self.Site, r.rooms.measure())
-		r.loop.do(r.shareLimits)
+	for polls := 0; sleep.UntilBeat(ctx, admin.PollInterval); polls++ {
+		if polls%pollsPerMeasure == 0 {
+			r.rooms.note(n.Self.Site, r.rooms.measure())
+			r.loop.do(r.shareLimits)
+		} else {
+			r.loop.do(func() { r.setLimits() }) // the replica may open its state afresh at any time
+		}
 	}
 }
 
-// shareLimits gives the peers our limit, and the machine both.
-func (r replicaRole) shareLimits() {
+// setLimits gives the machine both limits, and returns our own.
+func (r replicaRole) setLimits() (own int64) {
 	own, agreed := r.rooms.limits()
 	if s, open := r.Machine().(*shard.Shard); open {
 		s.SetRoom(own, agreed)
 	}
+	return own
+}
+
+// shareLimits also gives the peers ours.
+func (r replicaRole) shareLimits() {
+	own := r.setLimits()
 	for site := range protocol.Site(protocol.Sites) {
 		if site != r.Self.Site {
 			r.rooms.sender.Send(r.Self.At(site), r.rooms.sender.Encode(&protocol.Room{SetBytes: own}))
@@ -85,14 +99,16 @@ func (r replicaRole) Receive(from protocol.Node, frame []byte) error {
 	return nil
 }
 
-// followLimit keeps asking a peer for its limit. Until the first answer it asks more often.
+// followLimit keeps asking a peer for its limit, until it has had an answer at level 2 or later. Until the first answer it asks more often.
 func (n *node) followLimit(ctx context.Context, peer protocol.Node, told func(limit int64)) {
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = min(pause+admin.PollInterval, limitPoll) {
 		asking, cancel := context.WithTimeout(ctx, admin.RequestTimeout)
 		reports := n.admin.GatherAt(asking, map[protocol.Node]cluster.Endpoint{peer: n.Cluster.Endpoint(peer)})
 		if cancel(); len(reports) > 0 && reports[0].Shard != nil {
 			told(reports[0].Shard.LimitBytes)
-			pause = limitPoll
+			if pause = limitPoll; reports[0].Level >= release.Guards && n.Cluster.Map().Topology.Level >= release.Guards {
+				return
+			}
 		}
 	}
 }
