@@ -26,7 +26,7 @@ They had an entry of their own after 5 ms. An entry costs five syncs and about t
 | no look-ups | 12.8, 10.9, 10.4 | 88, 87, 85 | |
 | one for each payment, in entries of their own | 16.7, 14.9, 13.7 | 98, 87, 87 | 95, 82, 82 |
 | **one for each, in the payments' entries** | 13.5, 11.8, 12.4 | 91, 89, 90 | 100, 98, 98 |
-| five for each, likewise (two runs) | 17.3, 16.3 | 115, 109 | 124, 116 |
+| five for each, likewise | 17.3, 16.3, 15.9 | 115, 109, 105 | 124, 116, 112 |
 
 So a look-up costs the shards about 1.2 µs in place of 3.7. **It waits up to 16 ms longer here,** where half of them come in the middle of an interval. A validator sends its look-ups with its batch, and so just before the orders.
 Look-ups that are few never wait: they share only after eight entries in a row have had some. Our first rule had no such count, and made the second of two look-ups wait for 60 ms.

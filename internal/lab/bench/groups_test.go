@@ -99,8 +99,12 @@ func startQuiet(b *testing.B, shards int) *local.Cluster {
 // The coins of one generation are spent, in another order, while the next but one is made.
 const generationCoins = 1 << 20
 
-// mostOpenBatches stands in for a coordinator's window. A batch that waits for it is late, and that counts.
-const mostOpenBatches = 32
+// mostOpenBatches stands in for a coordinator's window. A batch that waits for it is late, and that counts. A batch's
+// Resolve waits behind as many more, and must be applied before its coins are spent, a generation later.
+func mostOpenBatches() int {
+	batchCoins := 2 * *oneShardRate / int(time.Second/pace.BacklogInterval(1))
+	return min(32, generationCoins/max(batchCoins, 1)/2-2)
+}
 
 // A shardDriver speaks for a coordinator and a validator at the leader's site.
 type shardDriver struct {
@@ -222,9 +226,9 @@ func (d *shardDriver) lookUp(coins int) {
 
 // await takes replies until some time, and for as long as too many batches are open.
 func (d *shardDriver) await(until time.Time) {
-	for len(d.replies) > 0 || time.Now().Before(until) || len(d.preparedAt) >= mostOpenBatches {
+	for len(d.replies) > 0 || time.Now().Before(until) || len(d.preparedAt) >= mostOpenBatches() {
 		wait := time.Until(until)
-		if len(d.preparedAt) >= mostOpenBatches {
+		if len(d.preparedAt) >= mostOpenBatches() {
 			wait = timing.Recover
 		}
 		select {
