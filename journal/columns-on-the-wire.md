@@ -10,6 +10,20 @@ On fifteen machines, six shards took 49 µs, so most of a shard's cost is in bei
 `BenchmarkOneShard` in `internal/lab/bench` loads five real replicas over the reference network, with real packets. It stands in for the coordinator and the validator, sends a batch every 20 ms, and checks every vote.
 A payment has four hashes. `BenchmarkIdleGroups` times a cluster that nobody uses. *Crowded* figures are from four cores of an EPYC with IFMA whose other cores were all busy, and swing by a fifth.
 
+## Result
+
+These are from a quiet machine of 32 EPYC threads without IFMA, with all five replicas on one disk. The first two rows ran side by side, for 10 s. The last ran for 20 s, once on the disk and once in memory.
+
+| one shard, payments a second | µs a payment | the group's cores | the leader's | votes' median, ms | votes' p99, ms |
+|---|---|---|---|---|---|
+| 85,000 | 10.2, 9.5, 9.4 | 0.87, 0.80, 0.79 | 0.25, 0.24, 0.24 | 84, 81, 81 | 125, 119, 112 |
+| 170,000 | **8.1, 7.4, 7.3** | 1.37, 1.26, 1.24 | 0.41, 0.38, 0.36 | 96, 96, 97 | 137, 135, 134 |
+| 500,000 | 6.5; 7.2 | 3.27; 3.64 | 0.98; 1.03 | 142; 141 | 629; 703 |
+
+So a group costs 0.35 cores and 5.3 µs a payment. **The peak takes 8 µs only on one shard, and 9.5 on two.** The 15 µs were measured in a whole cluster, which also answers probes and audits, so the two do not give the gain.
+One shard keeps up with 500,000 a second, but its p99 misses 500 ms. Those runs began a second after a step from idle, and no coordinator's window spread that.
+**A larger shard waits longer.** At 0.1% loss, most entries of 430 kB or more lose a packet on their way to some follower that the majority needs.
+
 ## One form for orders
 
 A Prepare is a size byte for each share and two columns, a Resolve is runs, and votes are two bitmaps that stop at the last refusal. That is their only form in memory. From level 3 it is also their form on the wire, in the log and in
@@ -65,15 +79,17 @@ It is flat. Copies are 7% of it, and checksums 7%. **Our wrong guess** was that 
 
 An idle replica woke about 45 times a second, by our count of its timers and frames, and each wake-up also wakes the runtime's monitor. The transport's watcher now rests for 500 ms while only heartbeats pass,
 a node's polls share one beat, and a shard measures and tells its memory limit every two seconds. From level 2 it stops asking its peers' admin ports for theirs.
-Side by side on crowded cores, once, a shard went from 0.061 cores to 0.043, and a coordinator from 0.050 to 0.049. The watcher first also rested between two rounds of padding, which a test caught.
+Side by side on the quiet machine, a shard went from 0.041, 0.038 and 0.043 cores to **0.026, 0.032 and 0.028.** A coordinator went from 0.034, 0.033 and 0.039 to 0.045, 0.042 and 0.035,
+across [its own rewrite](lots.md) too, so **it misses the aim,** and we do not know that it gained. This cluster has few coins and no clients, so it is cheaper than the one that took 0.08. Checking 100 million coins should add about 0.1 cores to a group.
+The watcher first also rested between two rounds of padding, which a test caught.
 
 What is left is heartbeats between every pair of replicas, which the second of `TouchTimeout` needs, and each node's four requests a second for a newer map.
-**Those requests cost the map's group 0.1 cores with 35 nodes,** and that grows with the nodes. A request that waits for a change would end it, but revocations rely on the present rule, so it was left.
+**Those requests cost the map's group most of its 0.07 cores with 35 nodes,** and that grows with the nodes. A request that waits for a change would end it, but revocations rely on the present rule, so it was left.
 
 ## Sizes
 
 A shard may now carry 200,000 a second. Its leader's goroutine took 1.1 µs a payment on a small set, and a hash takes up to twice as long among 100 million coins, so that is about 0.4 of a core.
-A coordinator may carry 150,000, since [its leader's goroutine](lots.md) takes under half of what it did. The peak keeps two, because one had cost 16 ms.
+A coordinator may carry 150,000, since [its leader's goroutine](lots.md) takes 2.8 µs a payment in a cluster, where it took 5.1. Noisy hosts took 2.5 times as long, and leave no such room. The peak keeps two, because one had cost 16 ms.
 
 At 800 million coins it was the limit of 8 GiB that made six shards, and not the rate. So `init --rate` gives a shard 16 GiB if that saves a group, and if each host could hold its shards at that limit.
-Three hosts of 32 GiB then get three shards. By the fifteen machines' figures that should save a core for each group that goes, or about 18 µs a payment. **That has not been run on separate machines.** A shard of that size takes twice as long to load, rebuild and audit.
+Three hosts of 32 GiB then get three shards. By the fifteen machines' figures that should save up to a core for each group that goes, or 18 µs a payment, and by the quiet machine's 6 µs. **No shard of 267 million coins has been run.** Our one try ran out of time while it wrote five copies to one disk. A shard of that size takes twice as long to load, rebuild and audit.
