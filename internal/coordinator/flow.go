@@ -10,7 +10,6 @@ import (
 	"kestrel.example/kestrel/internal/coordinator/window"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/statemachine"
-	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // This file makes every call to package window, which decides when a payment starts, and never how it ends.
@@ -205,5 +204,3 @@ func (in *intake) shardsOn(paths window.Paths) (shards protocol.ShardSet) {
 	}
 	return shards
 }
-
-func (in *intake) queueSum() guard.Sum { return in.queue.Sum() }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"kestrel.example/kestrel/internal/coordinator/window"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
@@ -16,11 +17,38 @@ import (
 //
 // The leader's timers and counters can only hold work up, and are too many to guard one by one. They change only
 // while the coordinator runs. So it sums them as it returns to its caller, and checks that sum when it is next called.
+// Those that it keeps for each shard and validator have a sum of their own, with a term for each. A call that deals with
+// one peer replaces that peer's term, and checks nothing. All terms are checked before each batch, and at each tick.
 
 // enter checks that nothing has changed since [Coordinator.leave].
-func (c *Coordinator) enter() { c.restingSum.Check(c.sumAtRest()) }
+func (c *Coordinator) enter() {
+	c.restingSum.Check(c.sumAtRest())
+	c.leader.checkPeers()
+}
 
-func (c *Coordinator) leave() { c.restingSum = c.sumAtRest() }
+func (c *Coordinator) leave() {
+	c.restingSum = c.sumAtRest()
+	c.leader.sealPeers()
+}
+
+// A visit is a call that changes the counters of one peer at most.
+type visit struct {
+	peer   protocol.Node // or the zero value, for none
+	before guard.Sum
+}
+
+// enterFor is [Coordinator.enter] at a cost that does not depend on the number of peers.
+func (c *Coordinator) enterFor(peer protocol.Node) visit {
+	c.restingSum.Check(c.sumAtRest())
+	return visit{peer, c.leader.sumOfPeer(peer)}
+}
+
+func (c *Coordinator) leaveAfter(v visit) {
+	if c.leader != nil {
+		c.peersSum += c.leader.sumOfPeer(v.peer) - v.before
+	}
+	c.restingSum = c.sumAtRest()
+}
 
 // sumAtRest must take no longer when there is more work in hand.
 func (c *Coordinator) sumAtRest() guard.Sum {
@@ -28,15 +56,50 @@ func (c *Coordinator) sumAtRest() guard.Sum {
 	if l == nil {
 		return 0
 	}
-	sum := guard.Shallow(l).And(guard.Sum(c.term)).And(c.ledger.record.Sum()).And(l.intake.queueSum())
-	sum = sum.And(guard.Items(l.links.byShard)).And(guard.Items(l.auditing.shards)).And(guard.Items(l.intake.arrivals.byValidator))
+	sum := guard.Shallow(l).And(guard.Sum(c.term)).And(c.ledger.record.Sum()).And(l.intake.queue.Sum())
 	// The lists of audits are short, and a change waits only for the next step.
-	sum = sum.And(guard.Items(l.auditing.queue)).And(guard.Items(l.auditing.questions))
-	sum = sum.And(guard.Deep(l.proposer.next.change))
+	sum = sum.And(guard.Items(l.auditing.shards)).And(guard.Items(l.auditing.queue)).And(guard.Items(l.auditing.questions))
+	if change := l.proposer.next.change; change != nil {
+		sum = sum.And(guard.Deep(change))
+	}
 	for _, g := range l.rebalancing.activeMoves {
 		sum = sum.And(guard.Shallow(g))
 	}
 	return sum
+}
+
+func (l *leader) checkPeers() {
+	if l != nil {
+		l.peersSum.Check(l.sumOfPeers())
+	}
+}
+
+func (l *leader) sealPeers() {
+	if l != nil {
+		l.peersSum = l.sumOfPeers()
+	}
+}
+
+func (l *leader) sumOfPeers() guard.Sum {
+	sum := l.intake.queue.SumOf(^window.Paths(0))
+	for shard := range l.links.byShard {
+		sum += guard.Term(l.links.byShard, shard)
+	}
+	for w := range l.intake.arrivals.byValidator {
+		sum += guard.Term(l.intake.arrivals.byValidator, w)
+	}
+	return sum
+}
+
+func (l *leader) sumOfPeer(peer protocol.Node) guard.Sum {
+	switch {
+	case l == nil:
+	case peer.Role == protocol.Shard:
+		return l.intake.queue.SumOf(window.Shard(peer.Group)) + guard.Term(l.links.byShard, int(peer.Group))
+	case peer.Role == protocol.Validator:
+		return guard.Term(l.intake.arrivals.byValidator, int(waiterOf(peer)))
+	}
+	return 0
 }
 
 // checkSettings checks what changes rarely or never, and what a leader copies into its entries and orders.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
@@ -68,6 +69,30 @@ func TestLeaderStopsBeforeItActsOnAValueThatHasChanged(t *testing.T) {
 			s.settle(a)
 			s.expect(p, protocol.InputAbsent)
 			s.expectCoins(in)
+		})
+	}
+}
+
+// A message from one peer has the leader check nothing of what it keeps for its peers, and must not hide a change there.
+func TestAChangeInWhatALeaderKeepsForAPeerStopsItWithinATick(t *testing.T) {
+	for _, path := range []string{"links.byShard.0.awaited", "links.byShard.1.quietSince", "intake.queue.paths.1.flying", "intake.arrivals.byValidator.0.lately"} {
+		t.Run(path, func(t *testing.T) {
+			s := newStage(t)
+			in := s.coinAt(left)
+			a := s.open(in)
+			p := a.payment(coins{in}, coins{s.coinAt(right)})
+			a.submit(p)
+			votes := a.votesOf(left)
+			invert(valueAt(reflect.ValueOf(a.Coordinator), "leader."+path), 20)
+			defer func() {
+				if cause := recover(); cause != guard.ErrChanged {
+					t.Errorf("the leader stopped with %v", cause)
+				}
+			}()
+			s.must(a.Receive(s.now, protocol.Node{Role: protocol.Shard, Group: left}, votes[0]))
+			s.must(a.Receive(s.now, validator, &protocol.Submit{Swaps: []protocol.Swap{a.payment(coins{in}, nil)}}))
+			s.now += timing.Tick
+			a.step()
 		})
 	}
 }

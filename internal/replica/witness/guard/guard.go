@@ -7,6 +7,7 @@
 package guard
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
 	"sync"
@@ -56,6 +57,19 @@ func Shallow[T any](v *T) Sum { return Items(unsafe.Slice(v, 1)) }
 // Items returns the sum of the items' own bytes.
 func Items[T any](items []T) Sum {
 	return bytesAt(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(*new(T)))
+}
+
+// Term returns one item's part of a sum that is kept up as single items change. An item that is all zeros has none, nor has one
+// beyond the end. So the list may grow.
+func Term[T any](items []T, i int) Sum {
+	if i >= len(items) {
+		return 0
+	}
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(&items[i])), unsafe.Sizeof(items[i]))
+	if bytes.Count(memory, []byte{0}) == len(memory) {
+		return 0
+	}
+	return Items(memory) * Sum(2*i+1)
 }
 
 // Deep returns the sum of a value, and of all that its slices and pointers lead to. They must not form a cycle.
