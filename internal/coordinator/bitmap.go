@@ -13,6 +13,8 @@ func newBitmap(attempts int) bitmap { return make(bitmap, (attempts+63)/64) }
 func (b bitmap) add(attempt uint32)    { b[attempt/64] |= 1 << (attempt % 64) }
 func (b bitmap) remove(attempt uint32) { b[attempt/64] &^= 1 << (attempt % 64) }
 
+func (b bitmap) has(attempt uint32) bool { return b[attempt/64]>>(attempt%64)&1 != 0 }
+
 func (b bitmap) len() (n int) {
 	for _, word := range b {
 		n += bits.OnesCount64(word)

@@ -74,7 +74,7 @@ func (f Founding) Add(o *Outcomes) {
 	b := &batch{admit: admit{refs: o.refs, orders: o.orders}, fates: make([]fate, len(o.refs)), open: len(o.refs)}
 	for i, stored := range l.outcomes.WhereAll(o.refs) {
 		if stored != outcome.Found && !f.Closed(o.refs[i]) {
-			l.decide(b, uint32(i), fate{verdict: o.verdicts[i]}, &f.c.Config)
+			l.decide(b, uint32(i), fate{verdict: o.verdicts[i]}, true, &f.c.Config)
 		}
 	}
 	l.storeConcluded()

@@ -14,7 +14,7 @@ const requestsInBlock = 32
 // That work goes by keys and owners which may be replaced while the lot waits, so it says which those were.
 type lot struct {
 	payments []queuedPayment  // each with a sealed request
-	refs     []protocol.Ref   // of those, only to say what to fetch ahead
+	refs     []protocol.Ref   // of those. They have no sum, since an Admit refuses a payment whose outcome the leader has overlooked.
 	goodBy   *stamp.Keys      // if those found every stamp good
 	pathsBy  *protocol.Owners // nil if the payments have no paths yet
 }

@@ -39,8 +39,9 @@ func (q heldQuestion) ref() *protocol.Ref { return &q.ask.refs[q.at] }
 // hold keeps those of a validator's questions whose payments may yet be decided, and returns the others.
 func (in *intake) hold(w waiter, m *protocol.Ask) (others []protocol.Ref) {
 	ask := &heldAsk{question: question{waiter: w, serial: m.Serial, askedAt: in.now}, refs: m.Refs, sum: guard.Items(m.Refs)}
-	for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, m.Refs) {
-		if !in.tryToHold(heldQuestion{ask, i}) {
+	stored := in.ledger.outcomes.WhereAll(m.Refs)
+	for i := range warmed(&in.pending.byTag, m.Refs) {
+		if !in.tryToHold(heldQuestion{ask, i}, stored[i]) {
 			others = append(others, m.Refs[i])
 		}
 	}
@@ -48,7 +49,7 @@ func (in *intake) hold(w waiter, m *protocol.Ask) (others []protocol.Ref) {
 	return others
 }
 
-func (in *intake) tryToHold(q heldQuestion) bool {
+func (in *intake) tryToHold(q heldQuestion, stored outcome.Where) bool {
 	ref := q.ref()
 	r, _ := in.pending.byTag.Get(ref.Tag.Key())
 	switch req := r.request; {
@@ -59,16 +60,11 @@ func (in *intake) tryToHold(q heldQuestion) bool {
 		req.asker, req.asked = q.ask.waiter, !req.confirmed.Get()
 		return req.asked
 	}
-	if r.question.ask != nil || in.pending.questions >= in.Limits.Payments || !in.ledger.mayYetDecide(ref) {
+	if r.question.ask != nil || in.pending.questions >= in.Limits.Payments || !in.ledger.isNews(ref, stored) {
 		return false
 	}
 	in.pending.hold(q)
 	return true
-}
-
-func (l *ledger) mayYetDecide(ref *protocol.Ref) bool {
-	_, where := l.stored(*ref)
-	return where != outcome.Found && ref.Expiry >= l.time && l.isHome(ref)
 }
 
 // inFirstAttempt reports whether a request needs nothing more from any validator.
@@ -90,7 +86,7 @@ func (in *intake) watchHeld() {
 			continue
 		}
 		ask.sum.Check(guard.Items(ask.refs))
-		for i := range prefetched(in.ledger.outcomes, &in.pending.byTag, ask.refs) {
+		for i := range warmed(&in.pending.byTag, ask.refs) {
 			if ask.Ref = ask.refs[i]; in.pending.drop(heldQuestion{ask, i}) {
 				in.giveUpHold(ask.question)
 			}

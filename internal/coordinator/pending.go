@@ -29,7 +29,7 @@ func (p *pending) request(tag *protocol.Tag) *request {
 
 // add takes a request whose tag has none. A question that was held for its payment passes to it.
 func (p *pending) add(req *request) {
-	r := p.byTag.Entry(req.swap.Tag.Key())
+	r, _ := p.byTag.Entry(req.swap.Tag.Key())
 	r.request, p.requests = req, p.requests+1
 	if q := r.question; q.ask != nil && q.ref().Tail.Fits(req.swap.Tail) {
 		req.asker, req.asked = q.ask.waiter, true
@@ -48,8 +48,8 @@ func (p *pending) remove(req *request) {
 
 // hold marks a tag that has no question.
 func (p *pending) hold(q heldQuestion) {
-	p.byTag.Entry(q.ref().Tag.Key()).question = q
-	p.questions++
+	r, _ := p.byTag.Entry(q.ref().Tag.Key())
+	r.question, p.questions = q, p.questions+1
 	q.ask.held++
 }
 

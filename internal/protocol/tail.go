@@ -32,9 +32,15 @@ func (t *Tail) Code(c *wire.Codec) {
 // codeTails codes the tails of all of some items, or of none.
 func codeTails[T any](c *wire.Codec, items []T, tail func(*T) *Tail) {
 	known := anyTail(items, tail)
-	if c.Bools(&known); known {
-		for i := range items {
-			c.Fixed(tail(&items[i])[:])
+	if c.Bools(&known); !known {
+		return
+	}
+	const size = len(Tail{})
+	for i, span := 0, c.Span(size*len(items)); len(span) >= size; i, span = i+1, span[size:] {
+		if c.Reading() {
+			*tail(&items[i]) = Tail(span)
+		} else {
+			*(*Tail)(span) = *tail(&items[i])
 		}
 	}
 }

@@ -20,7 +20,8 @@ type record uint32
 func (r record) rejected() bool   { return r&1 != 0 }
 func (r record) position() uint32 { return uint32(r >> 1) }
 
-const lineRecords = 8
+// An index grows when its lines have fullRecords each on average. One line in eight is then full.
+const lineRecords, fullRecords = 8, 5
 
 // A line has the records whose hashes choose it, or chose a line before it that was full. They fill it from the start.
 type line struct {
@@ -86,8 +87,9 @@ func (x *index) excludes(hash uint32) bool {
 func (x *index) add(hash uint32, r record) {
 	at := x.home(hash)
 	for range x.lines {
-		if l := &x.lines[at]; l.with(0) != 0 {
-			place := firstOf(l.with(0))
+		l := &x.lines[at]
+		if free := l.with(0); free != 0 {
+			place := firstOf(free)
 			l.prints[place%2] |= uint64(uint16(hash)) << (place / 2 * 16)
 			l.homes[place], l.records[place] = uint16(hash>>16), r
 			x.len++
@@ -112,8 +114,7 @@ func (x *index) all(yield func(uint32, record) bool) {
 	}
 }
 
-// isFull reports whether five eighths of the places are taken. One line in eight is then full.
-func (x *index) isFull() bool { return x.len >= 5*len(x.lines) }
+func (x *index) isFull() bool { return x.len >= fullRecords*len(x.lines) }
 
 // grow moves the index to so many lines.
 func (x *index) grow(lines int, memory *arena) {

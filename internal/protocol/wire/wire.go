@@ -170,6 +170,15 @@ func (c *Codec) Take(n int) []byte {
 	return taken
 }
 
+// Span codes the next n bytes, which the caller then reads or fills in. So a long list needs no call for each field. It returns nil after a failure.
+func (c *Codec) Span(n int) []byte {
+	if c.reading {
+		return c.Take(n)
+	}
+	c.data = slices.Grow(c.data, n)[:len(c.data)+n]
+	return c.data[len(c.data)-n:]
+}
+
 // An Integer is a type that [Number] can code. A negative one takes ten bytes.
 type Integer interface {
 	~uint8 | ~uint16 | ~uint32 | ~int | ~int64 | ~uint64
