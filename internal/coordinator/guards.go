@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"kestrel.example/kestrel/internal/coordinator/window"
@@ -128,40 +126,15 @@ func (l *links) checkLocator() { l.locatorSum.Check(guard.Items(l.locator.Shards
 
 // A request has two sums, so that its hashes are read only when they are needed.
 
-func (req *request) seal() { req.refSum, req.restSum = sumOfRef(&req.swap.Ref), sumOfRest(&req.swap) }
+func (req *request) seal() {
+	req.refSum, req.restSum = req.swap.Ref.Checksum(), req.swap.ChecksumOfRest()
+}
 
-func (req *request) checkRef() { req.refSum.Check(sumOfRef(&req.swap.Ref)) }
+func (req *request) checkRef() { guard.Check(req.refSum == req.swap.Ref.Checksum()) }
 
 func (req *request) check() {
 	req.checkRef()
-	req.restSum.Check(sumOfRest(&req.swap))
-}
-
-func sumOfRef(ref *protocol.Ref) guard.Sum {
-	return stir(stir(guard.Sum(ref.Expiry), (*[16]byte)(&ref.Tag)), (*[16]byte)(&ref.Tail))
-}
-
-func sumOfReply(r *protocol.Reply) guard.Sum {
-	return stir(stir(guard.Sum(r.Answer), (*[16]byte)(&r.Tag)), (*[16]byte)(&r.Tail))
-}
-
-func sumOfRest(s *protocol.Swap) guard.Sum {
-	sum := guard.Sum(len(s.Inputs))
-	for _, hashes := range [...][]protocol.Hash{s.Inputs, s.Outputs} {
-		for i := range hashes {
-			sum = stir(stir(sum, (*[16]byte)(hashes[i][:16])), (*[16]byte)(hashes[i][16:]))
-		}
-	}
-	if s.Issuing() {
-		return sum.And(guard.Items(s.Order))
-	}
-	return sum
-}
-
-// stir adds 16 bytes to a sum with one multiplication. For so few, a call of [guard.Items] takes several times as long.
-func stir(sum guard.Sum, b *[16]byte) guard.Sum {
-	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(b[:8])^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(b[8:])^0xc2b2ae3d27d4eb4f^uint64(sum))
-	return guard.Sum(hi ^ lo)
+	guard.Check(req.restSum == req.swap.ChecksumOfRest())
 }
 
 func (r *run) seal() { r.sum = guard.Shallow(&r.head) }

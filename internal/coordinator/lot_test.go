@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 
@@ -95,5 +96,43 @@ func TestQuestionsLeaveNothingInTheIndex(t *testing.T) {
 	p.expect(map[protocol.Answer]int{protocol.Undecided: 10 + 30})
 	if in := &p.leader.leader.intake; in.pending.byTag.Len()+in.pending.requests+in.pending.questions+len(in.questions.held) > 0 {
 		t.Errorf("the index has %d records, and counts %d requests and %d questions", in.pending.byTag.Len(), in.pending.requests, in.pending.questions)
+	}
+}
+
+// A validator that sends a payment again may have dropped its first frame.
+func TestOnlyFirstCopiesAreConfirmedByTheirPlaces(t *testing.T) {
+	const payments, repeated = 200, 70
+	p := newPath(t, 2, 5)
+	m, refs := p.submit(payments), []protocol.Ref(nil)
+	for i := range m.Swaps {
+		refs = append(refs, m.Swaps[i].Ref)
+	}
+	asked := slices.Clone(refs)
+	slices.Reverse(asked)
+	frames, byPlace, byTag := map[uint64][]protocol.Ref{1: refs, 2: asked}, map[protocol.Node][]protocol.Ref{}, map[protocol.Node]int{}
+	p.heard = func(to protocol.Node, m *protocol.Answers) {
+		byTag[to] += len(m.Replies)
+		for _, places := range m.Confirmed {
+			if !places.Fits(frames[places.Frame]) {
+				t.Fatalf("the places %+v do not fit their frame", places)
+			}
+			for _, at := range places.At {
+				byPlace[to] = append(byPlace[to], frames[places.Frame][at])
+			}
+		}
+	}
+	sender, asker, third := p.validators[0], p.validators[1], p.validators[2]
+	m.Number = 1
+	p.after(0, asker, &protocol.Ask{Refs: asked, Serial: 1, Patient: true, Number: 2})
+	p.after(0, sender, m)
+	p.after(1, sender, &protocol.Submit{Swaps: m.Swaps[:repeated], Number: 3})
+	p.after(1, asker, &protocol.Ask{Refs: asked[:repeated], Serial: 2, Patient: true, Number: 4})
+	p.after(1, third, &protocol.Submit{Swaps: m.Swaps, Number: 5})
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: 3 * payments})
+	sorted := func(refs []protocol.Ref) []protocol.Ref {
+		return slices.SortedFunc(slices.Values(refs), func(a, b protocol.Ref) int { return slices.Compare(a.Tag[:], b.Tag[:]) })
+	}
+	if !slices.Equal(sorted(byPlace[sender]), sorted(refs[repeated:])) || !slices.Equal(sorted(byPlace[asker]), sorted(asked[repeated:])) || byTag[third] != payments {
+		t.Errorf("%d and %d were confirmed by their places, and %v by their tags", len(byPlace[sender]), len(byPlace[asker]), byTag)
 	}
 }

@@ -72,6 +72,7 @@ type path struct {
 	later            [pathDelay + 1][]func() // by the number of rounds until each is due
 	holding          map[[2]uint64]int       // shares, by shard and batch
 	times            pathTimes
+	heard            func(protocol.Node, *protocol.Answers) // if set
 	answers          map[protocol.Answer]int
 }
 
@@ -127,6 +128,7 @@ func (p *path) send(each int) {
 		for i := range submit.Swaps {
 			ask.Refs = append(ask.Refs, submit.Swaps[i].Ref)
 		}
+		submit.Number, ask.Number = 1, 2
 		p.after(0, p.validators[(v+1)%len(p.validators)], &ask)
 		p.after(1, validator, submit)
 	}
@@ -210,6 +212,12 @@ func (p *path) lead(event func()) {
 		case *protocol.Answers:
 			for _, reply := range m.Replies {
 				p.answers[reply.Answer]++
+			}
+			for _, places := range m.Confirmed {
+				p.answers[protocol.Confirmed] += len(places.At)
+			}
+			if p.heard != nil {
+				p.heard(effects.Send[i].To, m)
 			}
 		}
 	}

@@ -24,6 +24,7 @@ type heldAsk struct {
 	question // without its Ref
 	refs     []protocol.Ref
 	sum      guard.Sum
+	frame    *frame
 	held     int // of its questions, whose payments have yet to come
 	until    time.Duration
 }
@@ -36,9 +37,15 @@ type heldQuestion struct {
 
 func (q heldQuestion) ref() *protocol.Ref { return &q.ask.refs[q.at] }
 
+// passTo has the question share the answer of its payment's request.
+func (q heldQuestion) passTo(req *request) {
+	req.asker, req.asked, req.askedAt = q.ask.waiter, true, q.ask.frame.placeOf(req, q.at, q.ref())
+}
+
 // hold keeps those of a validator's questions whose payments may yet be decided, and returns the others.
 func (in *intake) hold(w waiter, m *protocol.Ask) (others []protocol.Ref) {
 	ask := &heldAsk{question: question{waiter: w, serial: m.Serial, askedAt: in.now}, refs: m.Refs, sum: guard.Items(m.Refs)}
+	ask.frame = newFrame(w, m.Number, len(m.Refs))
 	stored := in.ledger.outcomes.WhereAll(m.Refs)
 	for i := range warmed(&in.pending.byTag, m.Refs) {
 		if !in.tryToHold(heldQuestion{ask, i}, stored[i]) {
@@ -55,10 +62,13 @@ func (in *intake) tryToHold(q heldQuestion, stored outcome.Where) bool {
 	switch req := r.request; {
 	case req == nil || !req.is(ref):
 	case req.asked: // a repeat shares the answer, unless the validator may have to send the payment again
+		req.askedAt = place{}
 		return req.asker == q.ask.waiter && req.inFirstAttempt()
+	case req.confirmed.Get():
+		return false
 	default:
-		req.asker, req.asked = q.ask.waiter, !req.confirmed.Get()
-		return req.asked
+		q.passTo(req)
+		return true
 	}
 	if r.question.ask != nil || in.pending.questions >= in.Limits.Payments || !in.ledger.isNews(ref, stored) {
 		return false

@@ -32,7 +32,7 @@ func (p *pending) add(req *request) {
 	r, _ := p.byTag.Entry(req.swap.Tag.Key())
 	r.request, p.requests = req, p.requests+1
 	if q := r.question; q.ask != nil && q.ref().Tail.Fits(req.swap.Tail) {
-		req.asker, req.asked = q.ask.waiter, true
+		q.passTo(req)
 		p.release(r)
 	}
 }

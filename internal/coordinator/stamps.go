@@ -62,7 +62,7 @@ func (c *common) stamped(from protocol.Node, req *request, verdict stamp.Verdict
 	swap := &req.swap
 	if verdict == stamp.Short && c.ledger.takesShortStamps() {
 		swap.Tail, verdict = protocol.Tail{}, stamp.Good
-		req.refSum = sumOfRef(&swap.Ref)
+		req.refSum = swap.Ref.Checksum()
 	}
 	if verdict == stamp.Wrong {
 		checker, _ := swap.Stamp.Checker()

@@ -35,8 +35,8 @@ func Busiest(uses []Use) []Use {
 
 // addTailsAndCredit ends a message with its items' tails, and then with a count of bytes and some uses.
 // Earlier releases skip them. The tails wait for no level, so that every validator is sending them by the time that a stamp covers them.
-func addTailsAndCredit[T any](c *wire.Codec, items []T, tail func(*T) *Tail, count *int64, uses *[]Use) {
-	hasCredit := c.Reading() || *count != 0 || len(*uses) > 0
+func addTailsAndCredit[T any](c *wire.Codec, items []T, tail func(*T) *Tail, count *int64, uses *[]Use, moreFollows bool) {
+	hasCredit := c.Reading() || moreFollows || *count != 0 || len(*uses) > 0
 	if hasCredit || anyTail(items, tail) {
 		c.Added(func(c *wire.Codec) { codeTails(c, items, tail) })
 	}

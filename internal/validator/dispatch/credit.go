@@ -27,7 +27,7 @@ type credit struct {
 
 // hear takes a group's word. One of an earlier release grants nothing, and only says when it is overloaded.
 func (c *credit) hear(now time.Duration, m *protocol.Answers) {
-	if len(m.Replies) > 0 || m.Credit == 0 && m.Wait == 0 || m.Credit > c.sent { // one that only tells of its queue is as good as silent
+	if m.HasAny() || m.Credit == 0 && m.Wait == 0 || m.Credit > c.sent { // one that only tells of its queue is as good as silent
 		c.heardAt = now
 	}
 	if c.limit = m.Credit; m.Credit == 0 && m.Wait > 0 {
