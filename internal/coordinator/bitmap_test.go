@@ -36,8 +36,13 @@ func TestSpansAreThePlacesOfASubset(t *testing.T) {
 func TestAnAttemptHasTheLargestAuditNumberAmongItsVotes(t *testing.T) {
 	r, all := rand.New(rand.NewPCG(2, 0)), slices.Repeat(bitmap{1<<64 - 1}, 3)
 	for range 300 {
-		var numbers auditNumbers
-		var largest [3 * 64]uint64
+		var logged [3 * 64]fate
+		var largest [len(logged)]uint64
+		for _, i := range someOf(r, all).list() {
+			largest[i] = r.Uint64N(4)
+			logged[i] = fate{confirmed, largest[i]}
+		}
+		numbers := auditNumbersOf(logged[:])
 		for range r.IntN(6) {
 			number, attempts := r.Uint64N(4), someOf(r, all)
 			numbers.add(number, attempts)

@@ -46,6 +46,24 @@ type numbered struct {
 	attempts bitmap
 }
 
+// auditNumbersOf returns those that the log has. A faulty leader may have made them all differ, so it sums them only once.
+func auditNumbersOf(fates []fate) (a auditNumbers) {
+	for i, f := range fates {
+		a.with(f.number, (len(fates)+63)/64).add(uint32(i))
+	}
+	a.sum = a.freshSum()
+	return a
+}
+
+// with returns the attempts that have been given a number.
+func (a *auditNumbers) with(number uint64, words int) bitmap {
+	at, found := slices.BinarySearchFunc(a.given, number, func(n numbered, number uint64) int { return cmp.Compare(number, n.number) })
+	if !found {
+		a.given = slices.Insert(a.given, at, numbered{number, make(bitmap, words)})
+	}
+	return a.given[at].attempts
+}
+
 func (a *auditNumbers) freshSum() (sum guard.Sum) {
 	for _, n := range a.given {
 		sum = sum.And(guard.Sum(n.number)).And(guard.Items(n.attempts))
@@ -56,12 +74,9 @@ func (a *auditNumbers) freshSum() (sum guard.Sum) {
 // add notes that some attempts have a vote with a number.
 func (a *auditNumbers) add(number uint64, attempts bitmap) {
 	a.sum.Check(a.freshSum())
-	at, found := slices.BinarySearchFunc(a.given, number, func(n numbered, number uint64) int { return cmp.Compare(number, n.number) })
-	if !found {
-		a.given = slices.Insert(a.given, at, numbered{number, make(bitmap, len(attempts))})
-	}
+	given := a.with(number, len(attempts))
 	for n, word := range attempts {
-		a.given[at].attempts[n] |= word
+		given[n] |= word
 	}
 	a.sum = a.freshSum()
 }

@@ -200,8 +200,12 @@ func TestAFrameIsReadWhileTheLoopIsBusyAndFinishedOnTheLoop(t *testing.T) {
 	expect("busy")
 	l.deliver(protocol.Node{}, []byte{byte(protocol.KindSubmit)})
 	expect("read")
+	beyond := make([]byte, maxReadAheadBytes)
+	beyond[0] = byte(protocol.KindSubmit)
+	l.deliver(protocol.Node{}, beyond)
 	close(free)
 	expect("finish")
+	expect("receive")
 	l.deliver(protocol.Node{}, []byte{byte(protocol.KindVotes)})
 	expect("receive")
 }
