@@ -19,6 +19,19 @@ Figures are ns a payment, on a 32-thread EPYC without IFMA.
 | before (d390b959) | 3,191; 3,169 | 5,933; 6,163 | | 407; 409 | five shared cores |
 | lots, one index, bitmaps (cfc08e86) | 1,437; 1,658; 1,643 | 2,979; 3,315; 4,635 | 429; 465; 453 | 380; 415; 422 | quiet machine |
 | one index for a bucket's outcomes (8a5eff75) | 1,390; 1,374; 1,499 | 3,106; 2,968; 3,187 | 461; 455; 483 | 392; 385; 409 | quiet, in turn with the row above |
+| a term for each peer in the leader's sum (454a88ec) | 1,600; 1,388 | 2,000; 2,028 | 554; 451 | 483; 431 | another quiet machine: 8 s and 64 s of load |
+| fewer searches and calls (32017573) | 1,517; 1,232 | 1,888; 2,005 | 539; 444 | 424; 378 | in turn with the row above |
+
+Real processes ran `payday` at 170,000 a second on the quiet machine, with one coordinator and two shards, three times in turn. Figures are µs a payment. The host took 7.5 cores from the first run before, and at most 1.1 from the others.
+
+| | before (a3b41ce9) | after the first two steps (75e9f776) |
+|---|---|---|
+| the leader's goroutine, with Raft and its sends, in the first run's profile | 5.1 | 2.8 |
+| the leader's process | 6.9, 6.4, 6.1 | 5.2, 5.1, 4.9 |
+| the four followers | 7.1, 5.9, 5.1 | 5.4, 5.3, 5.0 |
+
+**Neither aim is met.** Of the leader's 2.8 µs, applying the log was 0.9, taking in payments, questions and votes 1.0, and starting batches 0.4. Of the followers' 5, applying was 2.8, and the rest the disk, the network and the runtime.
+What remains is spread thinly: each replica reads four lines at random for a payment, and the leader five more, mostly on small pages. A real cluster of 40 shards and 60 validators filled all 32 cores and did not finish, so that leader has no figure from real processes.
 
 ## The design
 
@@ -30,6 +43,11 @@ So the lot names the ones that it used, and the leader does the work again if th
 one whose payments have all come is dropped unread. Before, each question was looked up again half a second later, when all of it had left the cache.
 
 **Votes are counted in words of 64 attempts** (`standing.go`). Decides and Resolves are drawn from those words. First attempts, retries and a predecessor's batches all go through the same code, and the log's bytes did not change.
+
+**Confirmations are places.** From level 3 a validator numbers its frames, and the leader confirms a payment by its place in one, at under two bits where a reply took 33 bytes. Each payment has two, and most cross between sites.
+The validator checks each set of places against the sum of its references, and turns them back into tags. So its index of waiters stays, and every other answer, and any repeat, still goes by the tag. To drop that index it would need a second way to find waiters.
+
+**Peers.** Every call summed the counters of all shards and validators four times. It now replaces one peer's term in a sum, which is checked whole at each batch and tick.
 
 **Guards.** Each word of standings is kept twice, as each attempt's standing was. A request has one sum for its name, checked at each use, and one for its hashes, checked as they are dealt. Those take one multiplication for 16 bytes.
 A confirmed payment's hashes are no longer read once more as it leaves.
