@@ -22,7 +22,7 @@ These are from a quiet machine of 32 EPYC threads without IFMA, with all five re
 
 So a group costs 0.35 cores and 5.3 µs a payment. **The peak takes 8 µs only on one shard, and 9.5 on two.** The 15 µs were measured in a whole cluster, which also answers probes and audits, so the two do not give the gain.
 One shard keeps up with 500,000 a second, but its p99 misses 500 ms. Those runs began a second after a step from idle, and no coordinator's window spread that.
-**A larger shard waits longer.** At 0.1% loss, most entries of 430 kB or more lose a packet on their way to some follower that the majority needs.
+**A larger shard waits longer.** We did not trace why. The likely causes are [pacing and loss](bbr.md): at 0.1%, a quarter of entries of 430 kB lose a packet on each link.
 
 ## One form for orders
 
