@@ -13,6 +13,7 @@ type blame struct {
 	*history
 	blamedUntil, unechoedUntil time.Duration
 	unansweredUntil            [protocol.Sites]time.Duration
+	byFewUntil                 time.Duration // the only sites that are asking get no answers, and they are no majority
 }
 
 // Blame notes word from outside the group that its leader is not delivering.
@@ -25,22 +26,36 @@ func (s *blame) Blame() {
 
 // Unanswered notes that a site's validator gets no answers from the leader. The fault may be that site's own, and a
 // validator cannot make way as another group's leader can. So this counts as blame once three sites say it, since one of those is sound.
-// It also does if we lead and no other site is asking, since a needless change then delays nobody.
+// It also does if we lead and no other site is asking, since a needless change then delays nobody; but see [blame.suspects].
 func (s *blame) Unanswered(site protocol.Site, asking protocol.SiteSet) {
 	s.look()
 	if !s.mayBeBlamed() {
 		return
 	}
 	s.unansweredUntil[site] = s.view.Now + timing.GiveUp
-	var sites protocol.SiteSet
+	if sites := s.unanswered(); sites.Len() >= protocol.Majority {
+		s.Blame()
+	} else if s.view.Own.Leads && asking&^sites == 0 {
+		s.byFewUntil = s.view.Now + electionTimeout
+	}
+}
+
+func (s *blame) unanswered() (sites protocol.SiteSet) {
 	for site, until := range s.unansweredUntil {
 		if s.view.Now < until {
 			sites |= protocol.SetOf(protocol.Site(site))
 		}
 	}
-	if sites.Len() >= protocol.Majority || s.view.Own.Leads && asking&^sites == 0 {
-		s.Blame()
+	return sites
+}
+
+// suspects returns the sites on whose word alone the leader is blamed. They do not succeed it. If the fault is theirs, they would
+// blame each leader in turn, and be content only once they led, which would pass their fault on to all who ask later.
+func (s *blame) suspects() protocol.SiteSet {
+	if s.borneOut() {
+		return 0
 	}
+	return s.unanswered()
 }
 
 // Unechoed notes that the leader loses requests which we get and pass on, or loses its echoes of them. That may be our own
@@ -100,7 +115,10 @@ func (s *blame) CutOff() bool {
 }
 
 // blamed reports whether we have just had such word, or a peer has.
-func (s *blame) blamed() bool {
+func (s *blame) blamed() bool { return s.view.Now < s.byFewUntil || s.borneOut() }
+
+// borneOut is [blame.blamed] without the word of a few validators.
+func (s *blame) borneOut() bool {
 	v := s.view
 	current := func(p *peers.Peer) bool { return p.Term == v.Own.Term && v.Heard(p, leaseTimeout) }
 	return v.Now < s.blamedUntil || v.Count(func(p *peers.Peer) bool { return p.Blames && current(p) }) > 0 ||

@@ -17,7 +17,10 @@ type history struct {
 	patience     patience
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
 	unfitUntil   [protocol.Sites]time.Duration // a site has handed over to a fitter one, which is remembered until then
-	handBacks    int                           // to the preferred site, since it last kept the leadership for long
+	// owesSample says that we have failed as the leader, and no [peers.Sample] of ours has arrived since. Time alone mends nothing,
+	// and a follower sends only small frames, so a site that loses large ones would otherwise pass for sound until it led again.
+	owesSample bool
+	handBacks  int // to the preferred site, since it last kept the leadership for long
 }
 
 // A leaderTerm is a term and its leader.
@@ -71,6 +74,7 @@ func (s *history) leaderPause() time.Duration {
 
 func (s *history) demote(site protocol.Site, failedAt time.Duration) {
 	s.demotedUntil[site] = max(s.demotedUntil[site], failedAt+demotionTime)
+	s.owesSample = s.owesSample || site == s.view.Own.ID.Site()
 }
 
 func (s *history) demotedFor(site protocol.Site) time.Duration {

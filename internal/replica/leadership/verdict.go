@@ -29,7 +29,7 @@ type gain struct {
 	at    time.Duration
 }
 
-// observeSelf notes whether we are catching up, or slow.
+// observeSelf notes whether we are catching up, or slow, or have had a sample delivered.
 func (s *verdict) observeSelf() {
 	v, last := s.view, &s.lastLeader
 	leader := &v.Peers[last.leader]
@@ -37,6 +37,9 @@ func (s *verdict) observeSelf() {
 		s.gain.at = v.Now
 	}
 	s.gain.acked = v.Own.Acked
+	if leader.Leads && leader.Term == v.Own.Term && leader.Sampled.Has(v.Own.ID.Site()) {
+		s.owesSample = false
+	}
 	s.wasSlow = !v.Own.Leads && (ownTime(v.Own) >= allowance || s.wasSlow && last.over)
 	// To let another stand first costs nothing, so in an election a moment's evidence is enough. It then holds, or the turns would keep changing.
 	// But what we heard of the others' speeds before a stall is too old for that.
@@ -128,6 +131,8 @@ func (s *verdict) ownFitness() peers.Fitness {
 	switch {
 	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
+	case s.owesSample && !v.Own.Leads:
+		fitness = min(fitness, peers.Demoted)
 	case s.wasSlow, s.speed.slow, s.lagged, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)
 	}

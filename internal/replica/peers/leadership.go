@@ -21,6 +21,7 @@ type Leadership struct {
 	Fitness         Fitness
 	Rank            int              // of its site, in its own copy of the ranking
 	Reach           protocol.SiteSet // the peers that it is in touch with
+	Sampled         protocol.SiteSet // the peers whose [Sample] has just arrived
 	MajorityTrip    time.Duration    // its round trip to its quickest majority, or a longer one of late; zero if unknown
 	Stall           time.Duration    // how late its loop has lately been for its timers
 	Trip            time.Duration    // see [Table.FollowerTrip]; more if it keeps being stopped
@@ -50,8 +51,8 @@ const (
 	Willing
 )
 
-// A Sample is a large frame that travels as entries do. The preferred site sends one when
-// the leader asks, to show that it could deliver a log before it is handed the leadership.
+// A Sample is a large frame that travels as entries do. It shows that its sender could deliver a log. A site that has
+// failed as the leader sends them until one arrives, and the preferred site sends one when the leader is ready to hand over.
 type Sample struct{}
 
 // Code writes or reads the padding that is all of a sample.
