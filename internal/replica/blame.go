@@ -98,6 +98,23 @@ func (r *Replica) SiteUnfit() {
 	}
 }
 
+// NoteQueue says that payments wait at this replica, a coordinator's leader, for room in the logs.
+func (r *Replica) NoteQueue() { r.queuesUntil = r.env.Now() + timing.Repeat }
+
+// LeaderQueues reports whether the leader, which may be this replica, has just had [Replica.NoteQueue] called.
+func (r *Replica) LeaderQueues() bool {
+	site, _, known := r.Leader()
+	return known && (r.self.Queues || r.table.Peers[site].Queues)
+}
+
+// NoteBacklog is [leadership.State.NoteBacklog].
+func (r *Replica) NoteBacklog() {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.NoteBacklog()
+	}
+}
+
 // EvictedElsewhere is [leadership.State.EvictedElsewhere].
 func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	if !r.suspended {

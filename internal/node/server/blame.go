@@ -179,6 +179,14 @@ func (s *Server) keepLeadersTogether() {
 	}
 }
 
+// tellOfBacklog lets all groups know that payments queue at this coordinator, since their leaders then carry more than usual.
+func (s *Server) tellOfBacklog() {
+	if s.replica.LeaderQueues() && s.backlogTimer.Due(s.env.Now(), timing.Failover) {
+		s.replica.NoteBacklog()
+		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, Unfit: true, Backlog: true})
+	}
+}
+
 // tellOwnSite sends a notice to the other groups' replicas. Spread groups of one role have nothing to do with each other's leaders.
 func (s *Server) tellOwnSite(m *protocol.Evicted) {
 	if !s.topology.Has(s.Self) {
@@ -193,6 +201,8 @@ func (s *Server) tellOwnSite(m *protocol.Evicted) {
 
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
+	case m.Backlog:
+		s.replica.NoteBacklog()
 	case m.Unfit:
 		s.replica.SiteUnfit()
 	case !m.SiteFails:

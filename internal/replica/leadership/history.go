@@ -15,6 +15,7 @@ type history struct {
 	Config
 	lastLeader   leaderTerm // the last term known to have had a leader
 	patience     patience
+	backlog      backlog
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
 	unfitUntil   [protocol.Sites]time.Duration // a site has handed over to a fitter one, which is remembered until then
 	// owesSample says that we have failed as the leader, and no [peers.Sample] of ours has arrived since. Time alone mends nothing,
@@ -41,6 +42,7 @@ func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
 	s.patience.sample(v, late)
 	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
+	s.backlog.sample(v.Now, float64(s.leaderThroughput()))
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}
@@ -61,6 +63,13 @@ func (s *history) hasLeader(within time.Duration) bool {
 func (s *history) leaderIsSlow() bool {
 	v, site := s.view, s.lastLeader.leader
 	return site == v.Own.ID.Site() && s.speed.slow || v.Peers[site].Slow
+}
+
+func (s *history) leaderThroughput() int {
+	if v := s.view; !v.Own.Leads {
+		return v.Peers[s.lastLeader.leader].Throughput
+	}
+	return s.view.Own.Throughput
 }
 
 // leaderPause returns the pause that our leader has announced.

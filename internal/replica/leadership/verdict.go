@@ -50,7 +50,9 @@ func (s *verdict) observeSelf() {
 func (s *verdict) judge() {
 	v := s.view
 	// The slack of the links counts twice, since an entry that is overtaken costs as many round trips again.
-	s.debts.sample(v, s.patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
+	patience := s.patience
+	patience.excused = patience.excused || s.backlog.surplus > 0
+	s.debts.sample(v, patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
 	if !s.othersLed(peers.CalmInterval) || s.HasLeader() || s.stalledAt == v.Now {
 		s.unledAt = v.Now
 	}
