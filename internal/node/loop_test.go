@@ -99,6 +99,26 @@ func TestAHeartbeatWaitsBehindNoBacklog(t *testing.T) {
 	})
 }
 
+func TestWorkThatFinishesPaymentsWaitsBehindNoQuestions(t *testing.T) {
+	for _, finishing := range []protocol.Kind{protocol.KindTestimony, protocol.KindVotes, protocol.KindOrders} {
+		synctest.Test(t, func(t *testing.T) {
+			l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), laborious{took: make(chan bool, 201)}
+			for range 100 {
+				l.deliver(protocol.Node{}, []byte{byte(protocol.KindAsk)})
+				l.deliver(protocol.Node{}, []byte{byte(protocol.KindLookup)})
+			}
+			if l.deliver(protocol.Node{}, []byte{byte(finishing)}); l.Crowded() != 0 {
+				t.Error("questions count as payments that wait")
+			}
+			go l.run(t.Context(), p)
+			if first, second := <-p.took, <-p.took; first == second {
+				t.Errorf("a frame of kind %d was not one of the first two", finishing)
+			}
+			time.Sleep(time.Second) // for the rest
+		})
+	}
+}
+
 type idle struct{ env.Process }
 
 func (idle) Step() time.Duration                 { return env.Never }

@@ -18,8 +18,8 @@ type Load struct {
 	MachineFull bool
 	// Backlog is how long the events of [OtherLine] now wait.
 	Backlog time.Duration
-	// RaftWaits says that [RaftLine] is not empty.
-	RaftWaits bool
+	// RaftWaits and NewWorkWaits say that [RaftLine] and [NewWorkLine] are not empty.
+	RaftWaits, NewWorkWaits bool
 }
 
 const (

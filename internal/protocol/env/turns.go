@@ -9,23 +9,32 @@ import (
 // A Line is one of the queues in which events wait for a busy node.
 type Line uint8
 
-// The lines, the most urgent first.
+// The lines, the most urgent first. Work that finishes payments goes before work that starts them or asks about them,
+// since the second can only grow while the first waits.
 const (
-	RaftLine    Line = iota // heartbeats, votes, entries, acknowledgements, and writes that have finished
-	OtherLine               // requests, answers and all else
-	NewWorkLine             // payments
+	RaftLine    Line = iota // heartbeats, votes, entries, acknowledgements, testimonies, and writes that have finished
+	OtherLine               // orders, votes, answers and all else
+	NewWorkLine             // payments, and questions about them and about coins
 	Lines       = 3
 )
 
 // LineOf returns the line in which a frame waits.
 func LineOf(frame []byte) Line {
 	switch protocol.KindOf(frame) {
-	case protocol.KindRaftUrgent, protocol.KindRaftLog:
+	case protocol.KindRaftUrgent, protocol.KindRaftLog, protocol.KindTestimony:
 		return RaftLine
-	case protocol.KindSubmit:
+	case protocol.KindSubmit, protocol.KindAsk, protocol.KindLookup:
 		return NewWorkLine
 	}
 	return OtherLine
+}
+
+// PaymentBytes returns what a frame adds to [Env.Crowded].
+func PaymentBytes(frame []byte) int {
+	if protocol.KindOf(frame) != protocol.KindSubmit {
+		return 0
+	}
+	return len(frame)
 }
 
 // Turns shares a busy node's time among its lines. While a more urgent line waits, a line gets at most a third.
