@@ -1,7 +1,9 @@
 package env
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -23,38 +25,64 @@ type Load struct {
 }
 
 const (
-	// meterSpan is the time to which a meter gives most weight.
+	// meterSpan is the time to which [Load.Busy] gives most weight.
 	meterSpan = 6 * timing.Tick
-	// A stop counts for at most longestStop, since one long one says little of the next moments.
+	// A stop counts for at most longestStop, and only in the tick in which it ends.
 	longestStop = timing.Tick
-	// leastBusy is added to the time for which a node has wanted a core, so that one late start does not make a quiet node slow.
+	// [Load.Speed] goes by the last speedTicks, less the sparedTicks in which most was lost. A slow machine loses time
+	// in every tick. A few stops, however long, say little of the next moments, and a successor would have as many.
+	speedTicks, sparedTicks = 8, 2
+	// leastBusy is added to the time for which a node has wanted a core, so that late starts do not make a quiet node slow.
 	// More would make a follower look quicker than its leader, where both lose the same share.
-	leastBusy = 0.02
+	leastBusy = timing.Tick / 50
 )
 
 // A Meter works out [Load.Busy] and [Load.Speed]. Its zero value has seen no work.
 type Meter struct {
-	wanted, lost float64 // shares of the time
-	at           time.Duration
+	busy  float64
+	at    time.Duration
+	ticks [speedTicks]tick // by number, modulo their count
 }
+
+type tick struct{ number, wanted, lost time.Duration }
 
 // Add notes that the node has just wanted a core for some time, and had none for a part of that.
 func (m *Meter) Add(now, wanted, lost time.Duration) {
 	wanted, lost = wanted-lost+min(lost, longestStop), min(lost, longestStop)
-	fade, weight := m.fade(now), -math.Expm1(-float64(wanted)/float64(meterSpan))
-	m.wanted, m.lost, m.at = m.wanted*fade+weight, m.lost*fade+weight*float64(lost)/float64(max(wanted, 1)), max(now, m.at)
+	m.busy, m.at = m.busyAt(now)-math.Expm1(-float64(wanted)/float64(meterSpan)), max(now, m.at)
+	number := now / timing.Tick
+	t := &m.ticks[number%speedTicks]
+	if t.number != number {
+		*t = tick{number: number}
+	}
+	t.wanted, t.lost = t.wanted+wanted, t.lost+lost
 }
 
 // Load is told how long the fixed piece of work takes a core of this machine, or zero if that is not known.
 func (m *Meter) Load(now, fixedWork time.Duration) Load {
-	fade := m.fade(now)
-	load := Load{Busy: min(m.wanted*fade, 1)}
+	load := Load{Busy: min(m.busyAt(now), 1)}
 	if fixedWork > 0 {
-		load.Speed = (1 - m.lost*fade/(m.wanted*fade+leastBusy)) / fixedWork.Seconds()
+		load.Speed = (1 - m.steadyLoss(now)) / fixedWork.Seconds()
 	}
 	return load
 }
 
-func (m *Meter) fade(now time.Duration) float64 {
-	return math.Exp(-float64(max(now-m.at, 0)) / float64(meterSpan))
+func (m *Meter) busyAt(now time.Duration) float64 {
+	return m.busy * math.Exp(-float64(max(now-m.at, 0))/float64(meterSpan))
+}
+
+// steadyLoss returns the share of the time in which the node has wanted a core and had none, apart from its worst ticks.
+func (m *Meter) steadyLoss(now time.Duration) float64 {
+	ticks := m.ticks
+	for i := range ticks {
+		if ticks[i].number <= now/timing.Tick-speedTicks {
+			ticks[i] = tick{}
+		}
+	}
+	slices.SortFunc(ticks[:], func(a, b tick) int { return cmp.Compare(b.lost, a.lost) })
+	var wanted, lost time.Duration
+	for _, t := range ticks[sparedTicks:] {
+		wanted, lost = wanted+t.wanted+leastBusy, lost+t.lost
+	}
+	return float64(lost) / float64(wanted)
 }

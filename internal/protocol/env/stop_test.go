@@ -23,3 +23,31 @@ func TestOneStopIsSoonForgotten(t *testing.T) {
 		t.Errorf("300 ms after a stop its speed is %.0f, where it was %.0f", m.Load(now, ms).Speed, sound)
 	}
 }
+
+// Bug 4101.
+func TestOnlyASteadyLossLowersTheSpeed(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		stops      int
+		stop, work time.Duration
+		slow       bool
+	}{
+		"two long stops, close together": {2, 250 * ms, 20 * ms, false},
+		"a stop in every 300 ms":         {10, 200 * ms, 100 * ms, false},
+		"half the time, for 320 ms":      {8, 20 * ms, 20 * ms, true},
+		"nine tenths of the time":        {4, 90 * ms, 10 * ms, true},
+	} {
+		var m Meter
+		now := time.Second
+		for range c.stops {
+			now += c.stop
+			m.Add(now, c.stop, c.stop)
+			for end := now + c.work; now < end; m.Add(now, 3*ms, 0) {
+				now += 10 * ms
+			}
+		}
+		if speed := m.Load(now, time.Second).Speed; (1.3*speed < 1) != c.slow {
+			t.Errorf("after %s its speed is %.2f", name, speed)
+		}
+	}
+}
