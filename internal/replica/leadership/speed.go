@@ -29,7 +29,7 @@ type speed struct {
 	wokeAt      time.Duration // from the last long stall
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
 	slow        bool
-	lags        bool // at the last tick we were busy, and most were at least a little quicker
+	lags        bool // at the last tick most were clearly quicker, or a little while we were busy
 }
 
 const (
@@ -66,7 +66,7 @@ func (s *speed) sample(v *Input) {
 	if busy {
 		s.busyAt = v.Now
 	}
-	s.lags = busy && isOutpaced(v, slightGain*present)
+	s.lags = isOutpaced(v, clearGain*present) || busy && isOutpaced(v, slightGain*present)
 	if passed > timing.Failover/2 { // an outage, which says little of the next moments
 		s.wokeAt = v.Now
 	}

@@ -69,6 +69,15 @@ func TestAFollowerThatBecomesSlowAsItsLeaderVanishesLetsTheOthersStandFirst(t *t
 	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
 }
 
+// A coordinator's follower has a tenth of its leader's work.
+func TestASlowFollowerLetsTheOthersStandFirstHoweverLittleItHasToDo(t *testing.T) {
+	for speed, turn := range map[float64]time.Duration{50: 4, 80: 1} {
+		s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+		s.says[0], s.view.Load = nil, env.Load{Speed: speed, Busy: 0.05}
+		requireAbout(t, "it stood", s.until(time.Minute, Stand), turn*electionTimeout)
+	}
+}
+
 func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
 	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
 	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
