@@ -16,6 +16,8 @@ type Load struct {
 	// Speed is how many times a second the node could lately have done one fixed piece of work, which is the same on every
 	// node, or zero if that is not known. It falls with the share of a core that the node gets when it wants one.
 	Speed float64
+	// Stopped is the share of that speed which the node's few worst stops have lately cost besides.
+	Stopped float64
 	// MachineFull says that hardly a core has been idle, so that the node's speed would fall if it had more to do.
 	MachineFull bool
 	// Backlog is how long the events of [OtherLine] now wait.
@@ -62,7 +64,8 @@ func (m *Meter) Add(now, wanted, lost time.Duration) {
 func (m *Meter) Load(now, fixedWork time.Duration) Load {
 	load := Load{Busy: min(m.busyAt(now), 1)}
 	if fixedWork > 0 {
-		load.Speed = (1 - m.steadyLoss(now)) / fixedWork.Seconds()
+		steady := m.shareKept(now, sparedTicks)
+		load.Speed, load.Stopped = steady/fixedWork.Seconds(), max(1-m.shareKept(now, 0)/steady, 0)
 	}
 	return load
 }
@@ -71,8 +74,8 @@ func (m *Meter) busyAt(now time.Duration) float64 {
 	return m.busy * math.Exp(-float64(max(now-m.at, 0))/float64(meterSpan))
 }
 
-// steadyLoss returns the share of the time in which the node has wanted a core and had none, apart from its worst ticks.
-func (m *Meter) steadyLoss(now time.Duration) float64 {
+// shareKept returns the share of a core that the node has had when it wanted one, apart from so many of its worst ticks.
+func (m *Meter) shareKept(now time.Duration, spared int) float64 {
 	ticks := m.ticks
 	for i := range ticks {
 		if ticks[i].number <= now/timing.Tick-speedTicks {
@@ -81,8 +84,8 @@ func (m *Meter) steadyLoss(now time.Duration) float64 {
 	}
 	slices.SortFunc(ticks[:], func(a, b tick) int { return cmp.Compare(b.lost, a.lost) })
 	var wanted, lost time.Duration
-	for _, t := range ticks[sparedTicks:] {
+	for _, t := range ticks[spared:] {
 		wanted, lost = wanted+t.wanted+leastBusy, lost+t.lost
 	}
-	return float64(lost) / float64(wanted)
+	return 1 - float64(lost)/float64(wanted)
 }

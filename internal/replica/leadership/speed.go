@@ -29,7 +29,7 @@ type speed struct {
 	wokeAt      time.Duration // from the last long stall
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
 	slow        bool
-	lags        bool // at the last tick most were clearly quicker, or a little while we were busy
+	lags        bool // at the last tick most were clearly quicker, or a little while we were busy; here every stop counts
 }
 
 const (
@@ -41,6 +41,8 @@ const (
 	leadersWork = 3
 	steadySpan  = timing.GiveUp
 	longestHold = 8 * demotionTime
+	// A stop shows only if the replica has work. So one whose leader has just fallen silent wakes every watchInterval, to learn before its turn whether it lags.
+	watchInterval = peers.HeartbeatInterval / 10
 )
 
 // sample is called at each tick.
@@ -66,7 +68,8 @@ func (s *speed) sample(v *Input) {
 	if busy {
 		s.busyAt = v.Now
 	}
-	s.lags = isOutpaced(v, clearGain*present) || busy && isOutpaced(v, slightGain*present)
+	withStops := present * (1 - v.Load.Stopped)
+	s.lags = isOutpaced(v, clearGain*withStops) || busy && isOutpaced(v, slightGain*withStops)
 	if passed > timing.Failover/2 { // an outage, which says little of the next moments
 		s.wokeAt = v.Now
 	}

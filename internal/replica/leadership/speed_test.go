@@ -78,6 +78,17 @@ func TestASlowFollowerLetsTheOthersStandFirstHoweverLittleItHasToDo(t *testing.T
 	}
 }
 
+func TestAFollowerWatchesForStopsOnceItsLeaderFallsSilent(t *testing.T) {
+	s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+	s.says[0] = nil
+	s.pass(suspectAfter)
+	if _, due := s.Step(s.fitness); due > s.view.Now+watchInterval {
+		t.Errorf("it sleeps for %v", due-s.view.Now)
+	}
+	s.view.Load.Stopped = 0.5
+	requireAbout(t, "it stood", suspectAfter+s.until(time.Minute, Stand), 4*electionTimeout)
+}
+
 func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
 	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
 	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
