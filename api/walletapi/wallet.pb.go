@@ -242,7 +242,11 @@ type Owner struct {
 	Address string   `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Balance *Balance `protobuf:"bytes,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	// AddOwners found the owner there already.
-	Repeated      bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The address with this bank's name, so that payers' banks deliver their receipts here. It is empty unless the service takes those.
+	FullAddress string `protobuf:"bytes,5,opt,name=full_address,json=fullAddress,proto3" json:"full_address,omitempty"`
+	// Only from GetOwner.
+	Controls      *Controls `protobuf:"bytes,6,opt,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +307,20 @@ func (x *Owner) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *Owner) GetFullAddress() string {
+	if x != nil {
+		return x.FullAddress
+	}
+	return ""
+}
+
+func (x *Owner) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
 }
 
 type Request struct {
@@ -594,10 +612,11 @@ func (x *Failure) GetResults() []*PayeeResult {
 }
 
 type Payee struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	Reference     string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the address names a provider, the receipt is delivered there.
+	To            string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference     string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,7 +1270,9 @@ type MakeRequestRequest struct {
 	// By default in 15 minutes.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Where the payer's service is asked to post the receipt.
-	ReceiptUrl    string `protobuf:"bytes,5,opt,name=receipt_url,json=receiptUrl,proto3" json:"receipt_url,omitempty"`
+	ReceiptUrl string `protobuf:"bytes,5,opt,name=receipt_url,json=receiptUrl,proto3" json:"receipt_url,omitempty"`
+	// Or else have the payer's service deliver it to this bank, which it finds in the directory. Then wait with GetRequest.
+	Deliver       bool `protobuf:"varint,6,opt,name=deliver,proto3" json:"deliver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1342,13 @@ func (x *MakeRequestRequest) GetReceiptUrl() string {
 	return ""
 }
 
+func (x *MakeRequestRequest) GetDeliver() bool {
+	if x != nil {
+		return x.Deliver
+	}
+	return false
+}
+
 type MakeRequestResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *Request               `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1366,9 +1394,11 @@ func (x *MakeRequestResponse) GetRequest() *Request {
 }
 
 type GetRequestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Reference     string                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Owner     string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Reference string                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// How long to wait if it is not paid yet, up to 20.
+	WaitSeconds   int32 `protobuf:"varint,3,opt,name=wait_seconds,json=waitSeconds,proto3" json:"wait_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1445,13 @@ func (x *GetRequestRequest) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *GetRequestRequest) GetWaitSeconds() int32 {
+	if x != nil {
+		return x.WaitSeconds
+	}
+	return 0
 }
 
 type GetRequestResponse struct {
@@ -1470,7 +1507,9 @@ type ReceiveRequest struct {
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	Payer     string `protobuf:"bytes,5,opt,name=payer,proto3" json:"payer,omitempty"`
 	// Take one site's word for a coin that is worth no more. A stolen validator can then pass off coins that do not exist.
-	OneSiteUpTo   uint64 `protobuf:"varint,6,opt,name=one_site_up_to,json=oneSiteUpTo,proto3" json:"one_site_up_to,omitempty"`
+	OneSiteUpTo uint64 `protobuf:"varint,6,opt,name=one_site_up_to,json=oneSiteUpTo,proto3" json:"one_site_up_to,omitempty"`
+	// Keep the coin only as owed back, whatever the owner's limit. It pays no request. Then return it with Refund.
+	Refuse        bool `protobuf:"varint,7,opt,name=refuse,proto3" json:"refuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1586,13 @@ func (x *ReceiveRequest) GetOneSiteUpTo() uint64 {
 	return 0
 }
 
+func (x *ReceiveRequest) GetRefuse() bool {
+	if x != nil {
+		return x.Refuse
+	}
+	return false
+}
+
 type ReceiveResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=kestrel.wallet.v1.Verdict" json:"verdict,omitempty"`
@@ -1554,8 +1600,10 @@ type ReceiveResponse struct {
 	Repeated bool   `protobuf:"varint,2,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Amount   uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// To whose address the coin was sent, if any.
-	Request       *Request `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	Mismatch      string   `protobuf:"bytes,5,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Request  *Request `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	Mismatch string   `protobuf:"bytes,5,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// The body of a coin that is owed back, for Refund.
+	Coin          []byte `protobuf:"bytes,6,opt,name=coin,proto3" json:"coin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1671,13 @@ func (x *ReceiveResponse) GetMismatch() string {
 		return x.Mismatch
 	}
 	return ""
+}
+
+func (x *ReceiveResponse) GetCoin() []byte {
+	if x != nil {
+		return x.Coin
+	}
+	return nil
 }
 
 type PayRequest struct {
@@ -1723,7 +1778,7 @@ func (x *PayRequest) GetRequest() string {
 type PayResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
-	// The service has listed the host of the request's address for its receipt. Otherwise hand the receipt over yourself.
+	// The service delivers the receipt, to the payee's provider or to a host that it has listed. Otherwise hand the receipt over yourself.
 	Delivering    bool `protobuf:"varint,2,opt,name=delivering,proto3" json:"delivering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1925,7 +1980,9 @@ type PayListRequest struct {
 	KnownAs string `protobuf:"bytes,7,opt,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	// End an unfinished list. This call and all later ones begin no payment for it, and give already_exists if a line is unpaid.
 	// If you no longer have the payees, give none.
-	GiveUp        bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,8,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// The key of the last list whose outcome you know. A new list may repeat lines of that one and of those before it, and of no other.
+	After         string `protobuf:"bytes,9,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2071,13 @@ func (x *PayListRequest) GetGiveUp() bool {
 		return x.GiveUp
 	}
 	return false
+}
+
+func (x *PayListRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
 }
 
 type PayListResponse struct {
@@ -4621,6 +4685,1151 @@ func (x *RecoverAuthorityResponse) GetIssuer() string {
 	return ""
 }
 
+// CallError is the error that one of many calls would have had alone.
+type CallError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in JSON over HTTP, such as "unavailable".
+	Code          string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string   `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Detail        *Failure `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallError) Reset() {
+	*x = CallError{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallError) ProtoMessage() {}
+
+func (x *CallError) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallError.ProtoReflect.Descriptor instead.
+func (*CallError) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *CallError) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *CallError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallError) GetDetail() *Failure {
+	if x != nil {
+		return x.Detail
+	}
+	return nil
+}
+
+type PayManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*PayRequest          `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayManyRequest) Reset() {
+	*x = PayManyRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayManyRequest) ProtoMessage() {}
+
+func (x *PayManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayManyRequest.ProtoReflect.Descriptor instead.
+func (*PayManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *PayManyRequest) GetCalls() []*PayRequest {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type PayManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in order.
+	Answers       []*PayAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayManyResponse) Reset() {
+	*x = PayManyResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayManyResponse) ProtoMessage() {}
+
+func (x *PayManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayManyResponse.ProtoReflect.Descriptor instead.
+func (*PayManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *PayManyResponse) GetAnswers() []*PayAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// PayAnswer has a response or an error.
+type PayAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *PayResponse           `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *CallError             `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayAnswer) Reset() {
+	*x = PayAnswer{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayAnswer) ProtoMessage() {}
+
+func (x *PayAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayAnswer.ProtoReflect.Descriptor instead.
+func (*PayAnswer) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *PayAnswer) GetResponse() *PayResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *PayAnswer) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type ReceiveManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*ReceiveRequest      `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveManyRequest) Reset() {
+	*x = ReceiveManyRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveManyRequest) ProtoMessage() {}
+
+func (x *ReceiveManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveManyRequest.ProtoReflect.Descriptor instead.
+func (*ReceiveManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *ReceiveManyRequest) GetCalls() []*ReceiveRequest {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ReceiveManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in order.
+	Answers       []*ReceiveAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveManyResponse) Reset() {
+	*x = ReceiveManyResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveManyResponse) ProtoMessage() {}
+
+func (x *ReceiveManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveManyResponse.ProtoReflect.Descriptor instead.
+func (*ReceiveManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *ReceiveManyResponse) GetAnswers() []*ReceiveAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// ReceiveAnswer has a response or an error.
+type ReceiveAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *ReceiveResponse       `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *CallError             `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiveAnswer) Reset() {
+	*x = ReceiveAnswer{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiveAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiveAnswer) ProtoMessage() {}
+
+func (x *ReceiveAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiveAnswer.ProtoReflect.Descriptor instead.
+func (*ReceiveAnswer) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *ReceiveAnswer) GetResponse() *ReceiveResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *ReceiveAnswer) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type ListDeliveriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those for one provider, or one URL.
+	Destination string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Empty at first, and then the last response's next.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Give only how many there are, in all.
+	CountOnly     bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeliveriesRequest) Reset() {
+	*x = ListDeliveriesRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeliveriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeliveriesRequest) ProtoMessage() {}
+
+func (x *ListDeliveriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeliveriesRequest.ProtoReflect.Descriptor instead.
+func (*ListDeliveriesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *ListDeliveriesRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ListDeliveriesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListDeliveriesRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
+type ListDeliveriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// About 10,000 at most.
+	Deliveries []*Delivery `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// Empty if there are no more.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// If only that was asked for.
+	Count         int64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeliveriesResponse) Reset() {
+	*x = ListDeliveriesResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeliveriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeliveriesResponse) ProtoMessage() {}
+
+func (x *ListDeliveriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeliveriesResponse.ProtoReflect.Descriptor instead.
+func (*ListDeliveriesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *ListDeliveriesResponse) GetDeliveries() []*Delivery {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *ListDeliveriesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ListDeliveriesResponse) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type Delivery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payer.
+	Owner string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A provider's name, or a request's URL.
+	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Receipt     string `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Amount      uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The payee's address.
+	To string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// When the payment was made.
+	Saved         *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *Delivery) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Delivery) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Delivery) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *Delivery) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Delivery) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Delivery) GetSaved() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+type DeliverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipts      []string               `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverRequest) Reset() {
+	*x = DeliverRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverRequest) ProtoMessage() {}
+
+func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
+func (*DeliverRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *DeliverRequest) GetReceipts() []string {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type DeliverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each receipt, whether its coin is kept, by this call or an earlier one. Hand the others in again later.
+	Taken         []bool `protobuf:"varint,1,rep,packed,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliverResponse) Reset() {
+	*x = DeliverResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliverResponse) ProtoMessage() {}
+
+func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
+func (*DeliverResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *DeliverResponse) GetTaken() []bool {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+type Controls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It begins no payment. It still receives.
+	Frozen bool `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// It takes no receipt that would bring what it holds above this. Absent if there is no limit.
+	MaxHolding    *uint64 `protobuf:"varint,2,opt,name=max_holding,json=maxHolding,proto3,oneof" json:"max_holding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Controls) Reset() {
+	*x = Controls{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Controls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Controls) ProtoMessage() {}
+
+func (x *Controls) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Controls.ProtoReflect.Descriptor instead.
+func (*Controls) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *Controls) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Controls) GetMaxHolding() uint64 {
+	if x != nil && x.MaxHolding != nil {
+		return *x.MaxHolding
+	}
+	return 0
+}
+
+// SetControlsRequest leaves as it is whatever it does not name.
+type SetControlsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Owner      string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Frozen     *bool                  `protobuf:"varint,2,opt,name=frozen,proto3,oneof" json:"frozen,omitempty"`
+	MaxHolding *uint64                `protobuf:"varint,3,opt,name=max_holding,json=maxHolding,proto3,oneof" json:"max_holding,omitempty"`
+	// Lift the limit.
+	Unlimited     bool `protobuf:"varint,4,opt,name=unlimited,proto3" json:"unlimited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetControlsRequest) Reset() {
+	*x = SetControlsRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetControlsRequest) ProtoMessage() {}
+
+func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
+func (*SetControlsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *SetControlsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *SetControlsRequest) GetFrozen() bool {
+	if x != nil && x.Frozen != nil {
+		return *x.Frozen
+	}
+	return false
+}
+
+func (x *SetControlsRequest) GetMaxHolding() uint64 {
+	if x != nil && x.MaxHolding != nil {
+		return *x.MaxHolding
+	}
+	return 0
+}
+
+func (x *SetControlsRequest) GetUnlimited() bool {
+	if x != nil {
+		return x.Unlimited
+	}
+	return false
+}
+
+type SetControlsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As they now stand.
+	Controls      *Controls `protobuf:"bytes,1,opt,name=controls,proto3" json:"controls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetControlsResponse) Reset() {
+	*x = SetControlsResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetControlsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetControlsResponse) ProtoMessage() {}
+
+func (x *SetControlsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetControlsResponse.ProtoReflect.Descriptor instead.
+func (*SetControlsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *SetControlsResponse) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+type CutOffRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as the day's date.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOffRequest) Reset() {
+	*x = CutOffRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOffRequest) ProtoMessage() {}
+
+func (x *CutOffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOffRequest.ProtoReflect.Descriptor instead.
+func (*CutOffRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *CutOffRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type CutOffResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the feed's last line before the cut-off, or empty if it had none.
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// What had left its payers' balances, and was still to be delivered.
+	InTransit     []*InTransit `protobuf:"bytes,3,rep,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
+	Repeated      bool         `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOffResponse) Reset() {
+	*x = CutOffResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOffResponse) ProtoMessage() {}
+
+func (x *CutOffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOffResponse.ProtoReflect.Descriptor instead.
+func (*CutOffResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *CutOffResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *CutOffResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *CutOffResponse) GetInTransit() []*InTransit {
+	if x != nil {
+		return x.InTransit
+	}
+	return nil
+}
+
+func (x *CutOffResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+type InTransit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A provider's name, or a request's URL.
+	Destination   string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Receipts      int64  `protobuf:"varint,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Amount        uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InTransit) Reset() {
+	*x = InTransit{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InTransit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InTransit) ProtoMessage() {}
+
+func (x *InTransit) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InTransit.ProtoReflect.Descriptor instead.
+func (*InTransit) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *InTransit) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *InTransit) GetReceipts() int64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return 0
+}
+
+func (x *InTransit) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+type ClosingBalancesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the cut-off.
+	CutOff string `protobuf:"bytes,1,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The last name that an earlier call gave.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalancesRequest) Reset() {
+	*x = ClosingBalancesRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalancesRequest) ProtoMessage() {}
+
+func (x *ClosingBalancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalancesRequest.ProtoReflect.Descriptor instead.
+func (*ClosingBalancesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *ClosingBalancesRequest) GetCutOff() string {
+	if x != nil {
+		return x.CutOff
+	}
+	return ""
+}
+
+func (x *ClosingBalancesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ClosingBalancesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Balances      []*ClosingBalance      `protobuf:"bytes,1,rep,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalancesResponse) Reset() {
+	*x = ClosingBalancesResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalancesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalancesResponse) ProtoMessage() {}
+
+func (x *ClosingBalancesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalancesResponse.ProtoReflect.Descriptor instead.
+func (*ClosingBalancesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *ClosingBalancesResponse) GetBalances() []*ClosingBalance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+type ClosingBalance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Both spendable and reserved.
+	Held          uint64 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosingBalance) Reset() {
+	*x = ClosingBalance{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosingBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosingBalance) ProtoMessage() {}
+
+func (x *ClosingBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosingBalance.ProtoReflect.Descriptor instead.
+func (*ClosingBalance) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *ClosingBalance) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ClosingBalance) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 var File_kestrel_wallet_v1_wallet_proto protoreflect.FileDescriptor
 
 const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
@@ -4633,12 +5842,14 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\amissing\x18\x04 \x01(\x04R\amissing\x12\x14\n" +
 	"\x05coins\x18\x05 \x01(\x03R\x05coins\x12)\n" +
 	"\x10pending_payments\x18\x06 \x01(\x03R\x0fpendingPayments\x12\x14\n" +
-	"\x05stale\x18\a \x01(\tR\x05stale\"\x87\x01\n" +
+	"\x05stale\x18\a \x01(\tR\x05stale\"\xe3\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
 	"\abalance\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.BalanceR\abalance\x12\x1a\n" +
-	"\brepeated\x18\x04 \x01(\bR\brepeated\"\xd6\x01\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\x12!\n" +
+	"\ffull_address\x18\x05 \x01(\tR\vfullAddress\x127\n" +
+	"\bcontrols\x18\x06 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"\xd6\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
@@ -4714,34 +5925,38 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x11ListOwnersRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"F\n" +
 	"\x12ListOwnersResponse\x120\n" +
-	"\x06owners\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.OwnerR\x06owners\"\xb7\x01\n" +
+	"\x06owners\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.OwnerR\x06owners\"\xd1\x01\n" +
 	"\x12MakeRequestRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x124\n" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1f\n" +
 	"\vreceipt_url\x18\x05 \x01(\tR\n" +
-	"receiptUrl\"K\n" +
+	"receiptUrl\x12\x18\n" +
+	"\adeliver\x18\x06 \x01(\bR\adeliver\"K\n" +
 	"\x13MakeRequestResponse\x124\n" +
-	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"G\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"j\n" +
 	"\x11GetRequestRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\tR\treference\"J\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12!\n" +
+	"\fwait_seconds\x18\x03 \x01(\x05R\vwaitSeconds\"J\n" +
 	"\x12GetRequestResponse\x124\n" +
-	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"\xab\x01\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\"\xc3\x01\n" +
 	"\x0eReceiveRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\tR\areceipt\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x14\n" +
 	"\x05payer\x18\x05 \x01(\tR\x05payer\x12#\n" +
-	"\x0eone_site_up_to\x18\x06 \x01(\x04R\voneSiteUpTo\"\xcd\x01\n" +
+	"\x0eone_site_up_to\x18\x06 \x01(\x04R\voneSiteUpTo\x12\x16\n" +
+	"\x06refuse\x18\a \x01(\bR\x06refuse\"\xe1\x01\n" +
 	"\x0fReceiveResponse\x124\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1a.kestrel.wallet.v1.VerdictR\averdict\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\bR\brepeated\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x124\n" +
 	"\arequest\x18\x04 \x01(\v2\x1a.kestrel.wallet.v1.RequestR\arequest\x12\x1a\n" +
-	"\bmismatch\x18\x05 \x01(\tR\bmismatch\"\xcb\x01\n" +
+	"\bmismatch\x18\x05 \x01(\tR\bmismatch\x12\x12\n" +
+	"\x04coin\x18\x06 \x01(\fR\x04coin\"\xcb\x01\n" +
 	"\n" +
 	"PayRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
@@ -4766,7 +5981,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\bkey_made\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\akeyMadeB\t\n" +
 	"\a_amount\"F\n" +
 	"\x0eRefundResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x84\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x9a\x02\n" +
 	"\x0ePayListRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
@@ -4775,7 +5990,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05alias\x18\x06 \x01(\tR\x05alias\x12\x19\n" +
 	"\bknown_as\x18\a \x01(\tR\aknownAs\x12\x17\n" +
-	"\agive_up\x18\b \x01(\bR\x06giveUp\"\x81\x01\n" +
+	"\agive_up\x18\b \x01(\bR\x06giveUp\x12\x14\n" +
+	"\x05after\x18\t \x01(\tR\x05after\"\x81\x01\n" +
 	"\x0fPayListResponse\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.kestrel.wallet.v1.PayeeResultR\aresults\x124\n" +
 	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"@\n" +
@@ -4946,7 +6162,82 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\"2\n" +
 	"\x18RecoverAuthorityResponse\x12\x16\n" +
-	"\x06issuer\x18\x01 \x01(\tR\x06issuer*\x81\x01\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\"m\n" +
+	"\tCallError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
+	"\x06detail\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.FailureR\x06detail\"E\n" +
+	"\x0ePayManyRequest\x123\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1d.kestrel.wallet.v1.PayRequestR\x05calls\"I\n" +
+	"\x0fPayManyResponse\x126\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1c.kestrel.wallet.v1.PayAnswerR\aanswers\"{\n" +
+	"\tPayAnswer\x12:\n" +
+	"\bresponse\x18\x01 \x01(\v2\x1e.kestrel.wallet.v1.PayResponseR\bresponse\x122\n" +
+	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"M\n" +
+	"\x12ReceiveManyRequest\x127\n" +
+	"\x05calls\x18\x01 \x03(\v2!.kestrel.wallet.v1.ReceiveRequestR\x05calls\"Q\n" +
+	"\x13ReceiveManyResponse\x12:\n" +
+	"\aanswers\x18\x01 \x03(\v2 .kestrel.wallet.v1.ReceiveAnswerR\aanswers\"\x83\x01\n" +
+	"\rReceiveAnswer\x12>\n" +
+	"\bresponse\x18\x01 \x01(\v2\".kestrel.wallet.v1.ReceiveResponseR\bresponse\x122\n" +
+	"\x05error\x18\x02 \x01(\v2\x1c.kestrel.wallet.v1.CallErrorR\x05error\"p\n" +
+	"\x15ListDeliveriesRequest\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnly\"\x7f\n" +
+	"\x16ListDeliveriesResponse\x12;\n" +
+	"\n" +
+	"deliveries\x18\x01 \x03(\v2\x1b.kestrel.wallet.v1.DeliveryR\n" +
+	"deliveries\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xb6\x01\n" +
+	"\bDelivery\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\tR\areceipt\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x120\n" +
+	"\x05saved\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05saved\",\n" +
+	"\x0eDeliverRequest\x12\x1a\n" +
+	"\breceipts\x18\x01 \x03(\tR\breceipts\"'\n" +
+	"\x0fDeliverResponse\x12\x14\n" +
+	"\x05taken\x18\x01 \x03(\bR\x05taken\"X\n" +
+	"\bControls\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12$\n" +
+	"\vmax_holding\x18\x02 \x01(\x04H\x00R\n" +
+	"maxHolding\x88\x01\x01B\x0e\n" +
+	"\f_max_holding\"\xa6\x01\n" +
+	"\x12SetControlsRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
+	"\x06frozen\x18\x02 \x01(\bH\x00R\x06frozen\x88\x01\x01\x12$\n" +
+	"\vmax_holding\x18\x03 \x01(\x04H\x01R\n" +
+	"maxHolding\x88\x01\x01\x12\x1c\n" +
+	"\tunlimited\x18\x04 \x01(\bR\tunlimitedB\t\n" +
+	"\a_frozenB\x0e\n" +
+	"\f_max_holding\"N\n" +
+	"\x13SetControlsResponse\x127\n" +
+	"\bcontrols\x18\x01 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"#\n" +
+	"\rCutOffRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb1\x01\n" +
+	"\x0eCutOffResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12;\n" +
+	"\n" +
+	"in_transit\x18\x03 \x03(\v2\x1c.kestrel.wallet.v1.InTransitR\tinTransit\x12\x1a\n" +
+	"\brepeated\x18\x04 \x01(\bR\brepeated\"a\n" +
+	"\tInTransit\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x1a\n" +
+	"\breceipts\x18\x02 \x01(\x03R\breceipts\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"G\n" +
+	"\x16ClosingBalancesRequest\x12\x17\n" +
+	"\acut_off\x18\x01 \x01(\tR\x06cutOff\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"X\n" +
+	"\x17ClosingBalancesResponse\x12=\n" +
+	"\bbalances\x18\x01 \x03(\v2!.kestrel.wallet.v1.ClosingBalanceR\bbalances\":\n" +
+	"\x0eClosingBalance\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x04R\x04held*\x81\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_CONFIRMED\x10\x01\x12\x12\n" +
@@ -4958,23 +6249,27 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_MISMATCH\x10\x02\x12\x14\n" +
-	"\x10VERDICT_DOUBTFUL\x10\x032\xc2\x13\n" +
+	"\x10VERDICT_DOUBTFUL\x10\x032\xf0\x17\n" +
 	"\rWalletService\x12V\n" +
 	"\tAddOwners\x12#.kestrel.wallet.v1.AddOwnersRequest\x1a$.kestrel.wallet.v1.AddOwnersResponse\x12S\n" +
 	"\bGetOwner\x12\".kestrel.wallet.v1.GetOwnerRequest\x1a#.kestrel.wallet.v1.GetOwnerResponse\x12Y\n" +
 	"\n" +
 	"ListOwners\x12$.kestrel.wallet.v1.ListOwnersRequest\x1a%.kestrel.wallet.v1.ListOwnersResponse\x12\\\n" +
+	"\vSetControls\x12%.kestrel.wallet.v1.SetControlsRequest\x1a&.kestrel.wallet.v1.SetControlsResponse\x12\\\n" +
 	"\vMakeRequest\x12%.kestrel.wallet.v1.MakeRequestRequest\x1a&.kestrel.wallet.v1.MakeRequestResponse\x12Y\n" +
 	"\n" +
 	"GetRequest\x12$.kestrel.wallet.v1.GetRequestRequest\x1a%.kestrel.wallet.v1.GetRequestResponse\x12P\n" +
-	"\aReceive\x12!.kestrel.wallet.v1.ReceiveRequest\x1a\".kestrel.wallet.v1.ReceiveResponse\x12D\n" +
-	"\x03Pay\x12\x1d.kestrel.wallet.v1.PayRequest\x1a\x1e.kestrel.wallet.v1.PayResponse\x12M\n" +
+	"\aReceive\x12!.kestrel.wallet.v1.ReceiveRequest\x1a\".kestrel.wallet.v1.ReceiveResponse\x12\\\n" +
+	"\vReceiveMany\x12%.kestrel.wallet.v1.ReceiveManyRequest\x1a&.kestrel.wallet.v1.ReceiveManyResponse\x12D\n" +
+	"\x03Pay\x12\x1d.kestrel.wallet.v1.PayRequest\x1a\x1e.kestrel.wallet.v1.PayResponse\x12P\n" +
+	"\aPayMany\x12!.kestrel.wallet.v1.PayManyRequest\x1a\".kestrel.wallet.v1.PayManyResponse\x12M\n" +
 	"\x06Refund\x12 .kestrel.wallet.v1.RefundRequest\x1a!.kestrel.wallet.v1.RefundResponse\x12P\n" +
 	"\aPayList\x12!.kestrel.wallet.v1.PayListRequest\x1a\".kestrel.wallet.v1.PayListResponse\x12h\n" +
 	"\x0fGetListProgress\x12).kestrel.wallet.v1.GetListProgressRequest\x1a*.kestrel.wallet.v1.GetListProgressResponse\x12Y\n" +
 	"\n" +
 	"GetPayment\x12$.kestrel.wallet.v1.GetPaymentRequest\x1a%.kestrel.wallet.v1.GetPaymentResponse\x12M\n" +
-	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12G\n" +
+	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12e\n" +
+	"\x0eListDeliveries\x12(.kestrel.wallet.v1.ListDeliveriesRequest\x1a).kestrel.wallet.v1.ListDeliveriesResponse\x12G\n" +
 	"\x04Sign\x12\x1e.kestrel.wallet.v1.SignRequest\x1a\x1f.kestrel.wallet.v1.SignResponse\x12J\n" +
 	"\x05Prove\x12\x1f.kestrel.wallet.v1.ProveRequest\x1a .kestrel.wallet.v1.ProveResponse\x12P\n" +
 	"\aReserve\x12!.kestrel.wallet.v1.ReserveRequest\x1a\".kestrel.wallet.v1.ReserveResponse\x12V\n" +
@@ -4982,7 +6277,9 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aCapture\x12!.kestrel.wallet.v1.CaptureRequest\x1a\".kestrel.wallet.v1.CaptureResponse\x12P\n" +
 	"\aReclaim\x12!.kestrel.wallet.v1.ReclaimRequest\x1a\".kestrel.wallet.v1.ReclaimResponse\x12V\n" +
 	"\tStatement\x12#.kestrel.wallet.v1.StatementRequest\x1a$.kestrel.wallet.v1.StatementResponse\x12G\n" +
-	"\x04Feed\x12\x1e.kestrel.wallet.v1.FeedRequest\x1a\x1f.kestrel.wallet.v1.FeedResponse\x12P\n" +
+	"\x04Feed\x12\x1e.kestrel.wallet.v1.FeedRequest\x1a\x1f.kestrel.wallet.v1.FeedResponse\x12M\n" +
+	"\x06CutOff\x12 .kestrel.wallet.v1.CutOffRequest\x1a!.kestrel.wallet.v1.CutOffResponse\x12h\n" +
+	"\x0fClosingBalances\x12).kestrel.wallet.v1.ClosingBalancesRequest\x1a*.kestrel.wallet.v1.ClosingBalancesResponse\x12P\n" +
 	"\aGetBook\x12!.kestrel.wallet.v1.GetBookRequest\x1a\".kestrel.wallet.v1.GetBookResponse\x12_\n" +
 	"\fPrepareOrder\x12&.kestrel.wallet.v1.PrepareOrderRequest\x1a'.kestrel.wallet.v1.PrepareOrderResponse\x12\\\n" +
 	"\vSubmitOrder\x12%.kestrel.wallet.v1.SubmitOrderRequest\x1a&.kestrel.wallet.v1.SubmitOrderResponse\x12Y\n" +
@@ -4992,7 +6289,9 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x06Claims\x12 .kestrel.wallet.v1.ClaimsRequest\x1a!.kestrel.wallet.v1.ClaimsResponse\x12P\n" +
 	"\aRecheck\x12!.kestrel.wallet.v1.RecheckRequest\x1a\".kestrel.wallet.v1.RecheckResponse\x12S\n" +
 	"\bMaintain\x12\".kestrel.wallet.v1.MaintainRequest\x1a#.kestrel.wallet.v1.MaintainResponse\x12P\n" +
-	"\aCallers\x12!.kestrel.wallet.v1.CallersRequest\x1a\".kestrel.wallet.v1.CallersResponseB'Z%kestrel.example/kestrel/api/walletapib\x06proto3"
+	"\aCallers\x12!.kestrel.wallet.v1.CallersRequest\x1a\".kestrel.wallet.v1.CallersResponse2c\n" +
+	"\x0fDeliveryService\x12P\n" +
+	"\aDeliver\x12!.kestrel.wallet.v1.DeliverRequest\x1a\".kestrel.wallet.v1.DeliverResponseB'Z%kestrel.example/kestrel/api/walletapib\x06proto3"
 
 var (
 	file_kestrel_wallet_v1_wallet_proto_rawDescOnce sync.Once
@@ -5007,7 +6306,7 @@ func file_kestrel_wallet_v1_wallet_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_wallet_v1_wallet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(State)(0),                       // 0: kestrel.wallet.v1.State
 	(Verdict)(0),                     // 1: kestrel.wallet.v1.Verdict
@@ -5082,126 +6381,177 @@ var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(*ReclaimResponse)(nil),          // 70: kestrel.wallet.v1.ReclaimResponse
 	(*RecoverAuthorityRequest)(nil),  // 71: kestrel.wallet.v1.RecoverAuthorityRequest
 	(*RecoverAuthorityResponse)(nil), // 72: kestrel.wallet.v1.RecoverAuthorityResponse
-	(*timestamppb.Timestamp)(nil),    // 73: google.protobuf.Timestamp
+	(*CallError)(nil),                // 73: kestrel.wallet.v1.CallError
+	(*PayManyRequest)(nil),           // 74: kestrel.wallet.v1.PayManyRequest
+	(*PayManyResponse)(nil),          // 75: kestrel.wallet.v1.PayManyResponse
+	(*PayAnswer)(nil),                // 76: kestrel.wallet.v1.PayAnswer
+	(*ReceiveManyRequest)(nil),       // 77: kestrel.wallet.v1.ReceiveManyRequest
+	(*ReceiveManyResponse)(nil),      // 78: kestrel.wallet.v1.ReceiveManyResponse
+	(*ReceiveAnswer)(nil),            // 79: kestrel.wallet.v1.ReceiveAnswer
+	(*ListDeliveriesRequest)(nil),    // 80: kestrel.wallet.v1.ListDeliveriesRequest
+	(*ListDeliveriesResponse)(nil),   // 81: kestrel.wallet.v1.ListDeliveriesResponse
+	(*Delivery)(nil),                 // 82: kestrel.wallet.v1.Delivery
+	(*DeliverRequest)(nil),           // 83: kestrel.wallet.v1.DeliverRequest
+	(*DeliverResponse)(nil),          // 84: kestrel.wallet.v1.DeliverResponse
+	(*Controls)(nil),                 // 85: kestrel.wallet.v1.Controls
+	(*SetControlsRequest)(nil),       // 86: kestrel.wallet.v1.SetControlsRequest
+	(*SetControlsResponse)(nil),      // 87: kestrel.wallet.v1.SetControlsResponse
+	(*CutOffRequest)(nil),            // 88: kestrel.wallet.v1.CutOffRequest
+	(*CutOffResponse)(nil),           // 89: kestrel.wallet.v1.CutOffResponse
+	(*InTransit)(nil),                // 90: kestrel.wallet.v1.InTransit
+	(*ClosingBalancesRequest)(nil),   // 91: kestrel.wallet.v1.ClosingBalancesRequest
+	(*ClosingBalancesResponse)(nil),  // 92: kestrel.wallet.v1.ClosingBalancesResponse
+	(*ClosingBalance)(nil),           // 93: kestrel.wallet.v1.ClosingBalance
+	(*timestamppb.Timestamp)(nil),    // 94: google.protobuf.Timestamp
 }
 var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
-	2,  // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
-	73, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
-	0,  // 2: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
-	73, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
-	5,  // 4: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
-	8,  // 5: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
-	0,  // 6: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
-	73, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
-	73, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
-	5,  // 9: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
-	3,  // 10: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	3,  // 11: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
-	3,  // 12: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	73, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
-	4,  // 14: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
-	4,  // 15: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
-	1,  // 16: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
-	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
-	73, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
-	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 20: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
-	5,  // 21: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 22: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 23: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
-	8,  // 24: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
-	5,  // 25: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 26: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 27: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 28: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	73, // 29: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
-	9,  // 30: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
-	9,  // 31: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
-	5,  // 32: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
-	4,  // 33: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
-	10, // 34: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	73, // 35: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
-	7,  // 36: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
-	5,  // 37: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 38: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
-	45, // 39: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	73, // 40: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
-	53, // 41: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	73, // 42: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
-	56, // 43: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
-	50, // 44: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 45: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	5,  // 46: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 47: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
-	73, // 48: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
-	5,  // 49: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	73, // 50: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
-	73, // 51: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
-	5,  // 52: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	5,  // 53: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	11, // 54: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 55: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 56: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 57: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 58: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 59: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 60: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 61: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 62: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 63: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 64: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 65: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	59, // 66: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
-	61, // 67: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
-	63, // 68: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
-	65, // 69: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
-	67, // 70: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
-	69, // 71: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
-	35, // 72: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 73: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 74: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 75: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 76: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 77: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	71, // 78: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
-	51, // 79: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 80: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 81: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 82: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 83: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 84: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 85: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 86: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 87: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 88: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 89: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 90: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 91: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 92: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 93: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 94: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	60, // 95: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
-	62, // 96: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
-	64, // 97: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
-	66, // 98: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
-	68, // 99: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
-	70, // 100: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
-	36, // 101: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 102: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 103: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 104: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 105: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 106: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	72, // 107: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
-	52, // 108: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 109: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 110: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 111: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	83, // [83:112] is the sub-list for method output_type
-	54, // [54:83] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	2,   // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
+	85,  // 1: kestrel.wallet.v1.Owner.controls:type_name -> kestrel.wallet.v1.Controls
+	94,  // 2: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
+	0,   // 3: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
+	94,  // 4: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
+	5,   // 5: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
+	8,   // 6: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
+	0,   // 7: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
+	94,  // 8: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
+	94,  // 9: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
+	5,   // 10: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
+	3,   // 11: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
+	3,   // 12: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
+	3,   // 13: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
+	94,  // 14: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
+	4,   // 15: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
+	4,   // 16: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
+	1,   // 17: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
+	4,   // 18: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
+	94,  // 19: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,   // 20: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 21: kestrel.wallet.v1.RefundRequest.key_made:type_name -> google.protobuf.Timestamp
+	5,   // 22: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 23: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,   // 24: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
+	8,   // 25: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
+	5,   // 26: kestrel.wallet.v1.PayListResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 27: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 28: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 29: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	94,  // 30: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	9,   // 31: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
+	9,   // 32: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
+	5,   // 33: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
+	4,   // 34: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
+	10,  // 35: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
+	94,  // 36: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	7,   // 37: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
+	5,   // 38: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 39: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	45,  // 40: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
+	94,  // 41: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53,  // 42: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	94,  // 43: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56,  // 44: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50,  // 45: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50,  // 46: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	5,   // 47: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 48: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	94,  // 49: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,   // 50: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	94,  // 51: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	94,  // 52: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,   // 53: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,   // 54: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	6,   // 55: kestrel.wallet.v1.CallError.detail:type_name -> kestrel.wallet.v1.Failure
+	23,  // 56: kestrel.wallet.v1.PayManyRequest.calls:type_name -> kestrel.wallet.v1.PayRequest
+	76,  // 57: kestrel.wallet.v1.PayManyResponse.answers:type_name -> kestrel.wallet.v1.PayAnswer
+	24,  // 58: kestrel.wallet.v1.PayAnswer.response:type_name -> kestrel.wallet.v1.PayResponse
+	73,  // 59: kestrel.wallet.v1.PayAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	21,  // 60: kestrel.wallet.v1.ReceiveManyRequest.calls:type_name -> kestrel.wallet.v1.ReceiveRequest
+	79,  // 61: kestrel.wallet.v1.ReceiveManyResponse.answers:type_name -> kestrel.wallet.v1.ReceiveAnswer
+	22,  // 62: kestrel.wallet.v1.ReceiveAnswer.response:type_name -> kestrel.wallet.v1.ReceiveResponse
+	73,  // 63: kestrel.wallet.v1.ReceiveAnswer.error:type_name -> kestrel.wallet.v1.CallError
+	82,  // 64: kestrel.wallet.v1.ListDeliveriesResponse.deliveries:type_name -> kestrel.wallet.v1.Delivery
+	94,  // 65: kestrel.wallet.v1.Delivery.saved:type_name -> google.protobuf.Timestamp
+	85,  // 66: kestrel.wallet.v1.SetControlsResponse.controls:type_name -> kestrel.wallet.v1.Controls
+	94,  // 67: kestrel.wallet.v1.CutOffResponse.time:type_name -> google.protobuf.Timestamp
+	90,  // 68: kestrel.wallet.v1.CutOffResponse.in_transit:type_name -> kestrel.wallet.v1.InTransit
+	93,  // 69: kestrel.wallet.v1.ClosingBalancesResponse.balances:type_name -> kestrel.wallet.v1.ClosingBalance
+	11,  // 70: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13,  // 71: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15,  // 72: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	86,  // 73: kestrel.wallet.v1.WalletService.SetControls:input_type -> kestrel.wallet.v1.SetControlsRequest
+	17,  // 74: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19,  // 75: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21,  // 76: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	77,  // 77: kestrel.wallet.v1.WalletService.ReceiveMany:input_type -> kestrel.wallet.v1.ReceiveManyRequest
+	23,  // 78: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	74,  // 79: kestrel.wallet.v1.WalletService.PayMany:input_type -> kestrel.wallet.v1.PayManyRequest
+	25,  // 80: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27,  // 81: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29,  // 82: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31,  // 83: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33,  // 84: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	80,  // 85: kestrel.wallet.v1.WalletService.ListDeliveries:input_type -> kestrel.wallet.v1.ListDeliveriesRequest
+	59,  // 86: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61,  // 87: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63,  // 88: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65,  // 89: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67,  // 90: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69,  // 91: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35,  // 92: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37,  // 93: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	88,  // 94: kestrel.wallet.v1.WalletService.CutOff:input_type -> kestrel.wallet.v1.CutOffRequest
+	91,  // 95: kestrel.wallet.v1.WalletService.ClosingBalances:input_type -> kestrel.wallet.v1.ClosingBalancesRequest
+	39,  // 96: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41,  // 97: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43,  // 98: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46,  // 99: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71,  // 100: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51,  // 101: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54,  // 102: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48,  // 103: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57,  // 104: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	83,  // 105: kestrel.wallet.v1.DeliveryService.Deliver:input_type -> kestrel.wallet.v1.DeliverRequest
+	12,  // 106: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14,  // 107: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16,  // 108: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	87,  // 109: kestrel.wallet.v1.WalletService.SetControls:output_type -> kestrel.wallet.v1.SetControlsResponse
+	18,  // 110: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20,  // 111: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22,  // 112: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	78,  // 113: kestrel.wallet.v1.WalletService.ReceiveMany:output_type -> kestrel.wallet.v1.ReceiveManyResponse
+	24,  // 114: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	75,  // 115: kestrel.wallet.v1.WalletService.PayMany:output_type -> kestrel.wallet.v1.PayManyResponse
+	26,  // 116: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28,  // 117: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30,  // 118: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32,  // 119: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34,  // 120: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	81,  // 121: kestrel.wallet.v1.WalletService.ListDeliveries:output_type -> kestrel.wallet.v1.ListDeliveriesResponse
+	60,  // 122: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62,  // 123: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64,  // 124: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66,  // 125: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68,  // 126: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70,  // 127: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36,  // 128: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38,  // 129: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	89,  // 130: kestrel.wallet.v1.WalletService.CutOff:output_type -> kestrel.wallet.v1.CutOffResponse
+	92,  // 131: kestrel.wallet.v1.WalletService.ClosingBalances:output_type -> kestrel.wallet.v1.ClosingBalancesResponse
+	40,  // 132: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42,  // 133: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44,  // 134: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47,  // 135: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72,  // 136: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52,  // 137: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55,  // 138: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49,  // 139: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58,  // 140: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	84,  // 141: kestrel.wallet.v1.DeliveryService.Deliver:output_type -> kestrel.wallet.v1.DeliverResponse
+	106, // [106:142] is the sub-list for method output_type
+	70,  // [70:106] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -5216,15 +6566,17 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[61].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[63].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[65].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[83].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_wallet_v1_wallet_proto_rawDesc), len(file_kestrel_wallet_v1_wallet_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   92,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_kestrel_wallet_v1_wallet_proto_goTypes,
 		DependencyIndexes: file_kestrel_wallet_v1_wallet_proto_depIdxs,

@@ -16,9 +16,13 @@ var laterKinds = [kindCount]struct {
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
 
-	KindAdvance:        {level: release.Columns},
-	KindAdvanced:       {level: release.Columns},
-	KindChunkWithTurns: {level: release.Columns, revises: KindChunk},
+	KindAdvance:         {level: release.Columns},
+	KindAdvanced:        {level: release.Columns},
+	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
+	kindOrdersInColumns: {release.Columns, KindOrders},
+	kindVotesInBitmaps:  {release.Columns, KindVotes},
+	kindCheckWithHints:  {release.Columns, KindCheck},
+	kindFoldedView:      {release.Columns, KindView},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

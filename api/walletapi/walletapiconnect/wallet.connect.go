@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// WalletServiceName is the fully-qualified name of the WalletService service.
 	WalletServiceName = "kestrel.wallet.v1.WalletService"
+	// DeliveryServiceName is the fully-qualified name of the DeliveryService service.
+	DeliveryServiceName = "kestrel.wallet.v1.DeliveryService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -40,6 +42,9 @@ const (
 	// WalletServiceListOwnersProcedure is the fully-qualified name of the WalletService's ListOwners
 	// RPC.
 	WalletServiceListOwnersProcedure = "/kestrel.wallet.v1.WalletService/ListOwners"
+	// WalletServiceSetControlsProcedure is the fully-qualified name of the WalletService's SetControls
+	// RPC.
+	WalletServiceSetControlsProcedure = "/kestrel.wallet.v1.WalletService/SetControls"
 	// WalletServiceMakeRequestProcedure is the fully-qualified name of the WalletService's MakeRequest
 	// RPC.
 	WalletServiceMakeRequestProcedure = "/kestrel.wallet.v1.WalletService/MakeRequest"
@@ -48,8 +53,13 @@ const (
 	WalletServiceGetRequestProcedure = "/kestrel.wallet.v1.WalletService/GetRequest"
 	// WalletServiceReceiveProcedure is the fully-qualified name of the WalletService's Receive RPC.
 	WalletServiceReceiveProcedure = "/kestrel.wallet.v1.WalletService/Receive"
+	// WalletServiceReceiveManyProcedure is the fully-qualified name of the WalletService's ReceiveMany
+	// RPC.
+	WalletServiceReceiveManyProcedure = "/kestrel.wallet.v1.WalletService/ReceiveMany"
 	// WalletServicePayProcedure is the fully-qualified name of the WalletService's Pay RPC.
 	WalletServicePayProcedure = "/kestrel.wallet.v1.WalletService/Pay"
+	// WalletServicePayManyProcedure is the fully-qualified name of the WalletService's PayMany RPC.
+	WalletServicePayManyProcedure = "/kestrel.wallet.v1.WalletService/PayMany"
 	// WalletServiceRefundProcedure is the fully-qualified name of the WalletService's Refund RPC.
 	WalletServiceRefundProcedure = "/kestrel.wallet.v1.WalletService/Refund"
 	// WalletServicePayListProcedure is the fully-qualified name of the WalletService's PayList RPC.
@@ -62,6 +72,9 @@ const (
 	WalletServiceGetPaymentProcedure = "/kestrel.wallet.v1.WalletService/GetPayment"
 	// WalletServiceCancelProcedure is the fully-qualified name of the WalletService's Cancel RPC.
 	WalletServiceCancelProcedure = "/kestrel.wallet.v1.WalletService/Cancel"
+	// WalletServiceListDeliveriesProcedure is the fully-qualified name of the WalletService's
+	// ListDeliveries RPC.
+	WalletServiceListDeliveriesProcedure = "/kestrel.wallet.v1.WalletService/ListDeliveries"
 	// WalletServiceSignProcedure is the fully-qualified name of the WalletService's Sign RPC.
 	WalletServiceSignProcedure = "/kestrel.wallet.v1.WalletService/Sign"
 	// WalletServiceProveProcedure is the fully-qualified name of the WalletService's Prove RPC.
@@ -78,6 +91,11 @@ const (
 	WalletServiceStatementProcedure = "/kestrel.wallet.v1.WalletService/Statement"
 	// WalletServiceFeedProcedure is the fully-qualified name of the WalletService's Feed RPC.
 	WalletServiceFeedProcedure = "/kestrel.wallet.v1.WalletService/Feed"
+	// WalletServiceCutOffProcedure is the fully-qualified name of the WalletService's CutOff RPC.
+	WalletServiceCutOffProcedure = "/kestrel.wallet.v1.WalletService/CutOff"
+	// WalletServiceClosingBalancesProcedure is the fully-qualified name of the WalletService's
+	// ClosingBalances RPC.
+	WalletServiceClosingBalancesProcedure = "/kestrel.wallet.v1.WalletService/ClosingBalances"
 	// WalletServiceGetBookProcedure is the fully-qualified name of the WalletService's GetBook RPC.
 	WalletServiceGetBookProcedure = "/kestrel.wallet.v1.WalletService/GetBook"
 	// WalletServicePrepareOrderProcedure is the fully-qualified name of the WalletService's
@@ -100,6 +118,8 @@ const (
 	WalletServiceMaintainProcedure = "/kestrel.wallet.v1.WalletService/Maintain"
 	// WalletServiceCallersProcedure is the fully-qualified name of the WalletService's Callers RPC.
 	WalletServiceCallersProcedure = "/kestrel.wallet.v1.WalletService/Callers"
+	// DeliveryServiceDeliverProcedure is the fully-qualified name of the DeliveryService's Deliver RPC.
+	DeliveryServiceDeliverProcedure = "/kestrel.wallet.v1.DeliveryService/Deliver"
 )
 
 // WalletServiceClient is a client for the kestrel.wallet.v1.WalletService service.
@@ -110,13 +130,20 @@ type WalletServiceClient interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
+	// SetControls freezes or thaws an owner, and limits what it may hold.
+	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
+	// GetRequest gives a request, and can wait for it to be paid.
 	GetRequest(context.Context, *connect.Request[walletapi.GetRequestRequest]) (*connect.Response[walletapi.GetRequestResponse], error)
 	// Receive checks a receipt with two sites, and keeps its coin.
 	Receive(context.Context, *connect.Request[walletapi.ReceiveRequest]) (*connect.Response[walletapi.ReceiveResponse], error)
+	// ReceiveMany makes up to 1,000 calls of Receive side by side. Each has its own answer.
+	ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error)
 	// Pay pays an address or a request. Look at the payment's state.
 	Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error)
+	// PayMany makes up to 1,000 calls of Pay side by side. Each has its own answer.
+	PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error)
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
@@ -126,6 +153,8 @@ type WalletServiceClient interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// ListDeliveries gives the receipts that payees' banks have yet to take.
+	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
 	// Sign gives a payment the signature of its owner's device, and settles it.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
@@ -142,6 +171,10 @@ type WalletServiceClient interface {
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
+	// CutOff closes the books as of one moment. The name stands for that moment for good, and a repeat returns it.
+	CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error)
+	// ClosingBalances gives what up to 10,000 owners held at a cut-off, in order of their names.
+	ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
 	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
@@ -190,6 +223,12 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("ListOwners")),
 			connect.WithClientOptions(opts...),
 		),
+		setControls: connect.NewClient[walletapi.SetControlsRequest, walletapi.SetControlsResponse](
+			httpClient,
+			baseURL+WalletServiceSetControlsProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("SetControls")),
+			connect.WithClientOptions(opts...),
+		),
 		makeRequest: connect.NewClient[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse](
 			httpClient,
 			baseURL+WalletServiceMakeRequestProcedure,
@@ -208,10 +247,22 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("Receive")),
 			connect.WithClientOptions(opts...),
 		),
+		receiveMany: connect.NewClient[walletapi.ReceiveManyRequest, walletapi.ReceiveManyResponse](
+			httpClient,
+			baseURL+WalletServiceReceiveManyProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ReceiveMany")),
+			connect.WithClientOptions(opts...),
+		),
 		pay: connect.NewClient[walletapi.PayRequest, walletapi.PayResponse](
 			httpClient,
 			baseURL+WalletServicePayProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("Pay")),
+			connect.WithClientOptions(opts...),
+		),
+		payMany: connect.NewClient[walletapi.PayManyRequest, walletapi.PayManyResponse](
+			httpClient,
+			baseURL+WalletServicePayManyProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("PayMany")),
 			connect.WithClientOptions(opts...),
 		),
 		refund: connect.NewClient[walletapi.RefundRequest, walletapi.RefundResponse](
@@ -242,6 +293,12 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WalletServiceCancelProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		listDeliveries: connect.NewClient[walletapi.ListDeliveriesRequest, walletapi.ListDeliveriesResponse](
+			httpClient,
+			baseURL+WalletServiceListDeliveriesProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ListDeliveries")),
 			connect.WithClientOptions(opts...),
 		),
 		sign: connect.NewClient[walletapi.SignRequest, walletapi.SignResponse](
@@ -290,6 +347,18 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WalletServiceFeedProcedure,
 			connect.WithSchema(walletServiceMethods.ByName("Feed")),
+			connect.WithClientOptions(opts...),
+		),
+		cutOff: connect.NewClient[walletapi.CutOffRequest, walletapi.CutOffResponse](
+			httpClient,
+			baseURL+WalletServiceCutOffProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("CutOff")),
+			connect.WithClientOptions(opts...),
+		),
+		closingBalances: connect.NewClient[walletapi.ClosingBalancesRequest, walletapi.ClosingBalancesResponse](
+			httpClient,
+			baseURL+WalletServiceClosingBalancesProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("ClosingBalances")),
 			connect.WithClientOptions(opts...),
 		),
 		getBook: connect.NewClient[walletapi.GetBookRequest, walletapi.GetBookResponse](
@@ -354,15 +423,19 @@ type walletServiceClient struct {
 	addOwners        *connect.Client[walletapi.AddOwnersRequest, walletapi.AddOwnersResponse]
 	getOwner         *connect.Client[walletapi.GetOwnerRequest, walletapi.GetOwnerResponse]
 	listOwners       *connect.Client[walletapi.ListOwnersRequest, walletapi.ListOwnersResponse]
+	setControls      *connect.Client[walletapi.SetControlsRequest, walletapi.SetControlsResponse]
 	makeRequest      *connect.Client[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse]
 	getRequest       *connect.Client[walletapi.GetRequestRequest, walletapi.GetRequestResponse]
 	receive          *connect.Client[walletapi.ReceiveRequest, walletapi.ReceiveResponse]
+	receiveMany      *connect.Client[walletapi.ReceiveManyRequest, walletapi.ReceiveManyResponse]
 	pay              *connect.Client[walletapi.PayRequest, walletapi.PayResponse]
+	payMany          *connect.Client[walletapi.PayManyRequest, walletapi.PayManyResponse]
 	refund           *connect.Client[walletapi.RefundRequest, walletapi.RefundResponse]
 	payList          *connect.Client[walletapi.PayListRequest, walletapi.PayListResponse]
 	getListProgress  *connect.Client[walletapi.GetListProgressRequest, walletapi.GetListProgressResponse]
 	getPayment       *connect.Client[walletapi.GetPaymentRequest, walletapi.GetPaymentResponse]
 	cancel           *connect.Client[walletapi.CancelRequest, walletapi.CancelResponse]
+	listDeliveries   *connect.Client[walletapi.ListDeliveriesRequest, walletapi.ListDeliveriesResponse]
 	sign             *connect.Client[walletapi.SignRequest, walletapi.SignResponse]
 	prove            *connect.Client[walletapi.ProveRequest, walletapi.ProveResponse]
 	reserve          *connect.Client[walletapi.ReserveRequest, walletapi.ReserveResponse]
@@ -371,6 +444,8 @@ type walletServiceClient struct {
 	reclaim          *connect.Client[walletapi.ReclaimRequest, walletapi.ReclaimResponse]
 	statement        *connect.Client[walletapi.StatementRequest, walletapi.StatementResponse]
 	feed             *connect.Client[walletapi.FeedRequest, walletapi.FeedResponse]
+	cutOff           *connect.Client[walletapi.CutOffRequest, walletapi.CutOffResponse]
+	closingBalances  *connect.Client[walletapi.ClosingBalancesRequest, walletapi.ClosingBalancesResponse]
 	getBook          *connect.Client[walletapi.GetBookRequest, walletapi.GetBookResponse]
 	prepareOrder     *connect.Client[walletapi.PrepareOrderRequest, walletapi.PrepareOrderResponse]
 	submitOrder      *connect.Client[walletapi.SubmitOrderRequest, walletapi.SubmitOrderResponse]
@@ -397,6 +472,11 @@ func (c *walletServiceClient) ListOwners(ctx context.Context, req *connect.Reque
 	return c.listOwners.CallUnary(ctx, req)
 }
 
+// SetControls calls kestrel.wallet.v1.WalletService.SetControls.
+func (c *walletServiceClient) SetControls(ctx context.Context, req *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error) {
+	return c.setControls.CallUnary(ctx, req)
+}
+
 // MakeRequest calls kestrel.wallet.v1.WalletService.MakeRequest.
 func (c *walletServiceClient) MakeRequest(ctx context.Context, req *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error) {
 	return c.makeRequest.CallUnary(ctx, req)
@@ -412,9 +492,19 @@ func (c *walletServiceClient) Receive(ctx context.Context, req *connect.Request[
 	return c.receive.CallUnary(ctx, req)
 }
 
+// ReceiveMany calls kestrel.wallet.v1.WalletService.ReceiveMany.
+func (c *walletServiceClient) ReceiveMany(ctx context.Context, req *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error) {
+	return c.receiveMany.CallUnary(ctx, req)
+}
+
 // Pay calls kestrel.wallet.v1.WalletService.Pay.
 func (c *walletServiceClient) Pay(ctx context.Context, req *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error) {
 	return c.pay.CallUnary(ctx, req)
+}
+
+// PayMany calls kestrel.wallet.v1.WalletService.PayMany.
+func (c *walletServiceClient) PayMany(ctx context.Context, req *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error) {
+	return c.payMany.CallUnary(ctx, req)
 }
 
 // Refund calls kestrel.wallet.v1.WalletService.Refund.
@@ -440,6 +530,11 @@ func (c *walletServiceClient) GetPayment(ctx context.Context, req *connect.Reque
 // Cancel calls kestrel.wallet.v1.WalletService.Cancel.
 func (c *walletServiceClient) Cancel(ctx context.Context, req *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error) {
 	return c.cancel.CallUnary(ctx, req)
+}
+
+// ListDeliveries calls kestrel.wallet.v1.WalletService.ListDeliveries.
+func (c *walletServiceClient) ListDeliveries(ctx context.Context, req *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error) {
+	return c.listDeliveries.CallUnary(ctx, req)
 }
 
 // Sign calls kestrel.wallet.v1.WalletService.Sign.
@@ -480,6 +575,16 @@ func (c *walletServiceClient) Statement(ctx context.Context, req *connect.Reques
 // Feed calls kestrel.wallet.v1.WalletService.Feed.
 func (c *walletServiceClient) Feed(ctx context.Context, req *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error) {
 	return c.feed.CallUnary(ctx, req)
+}
+
+// CutOff calls kestrel.wallet.v1.WalletService.CutOff.
+func (c *walletServiceClient) CutOff(ctx context.Context, req *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error) {
+	return c.cutOff.CallUnary(ctx, req)
+}
+
+// ClosingBalances calls kestrel.wallet.v1.WalletService.ClosingBalances.
+func (c *walletServiceClient) ClosingBalances(ctx context.Context, req *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error) {
+	return c.closingBalances.CallUnary(ctx, req)
 }
 
 // GetBook calls kestrel.wallet.v1.WalletService.GetBook.
@@ -535,13 +640,20 @@ type WalletServiceHandler interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
+	// SetControls freezes or thaws an owner, and limits what it may hold.
+	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
+	// GetRequest gives a request, and can wait for it to be paid.
 	GetRequest(context.Context, *connect.Request[walletapi.GetRequestRequest]) (*connect.Response[walletapi.GetRequestResponse], error)
 	// Receive checks a receipt with two sites, and keeps its coin.
 	Receive(context.Context, *connect.Request[walletapi.ReceiveRequest]) (*connect.Response[walletapi.ReceiveResponse], error)
+	// ReceiveMany makes up to 1,000 calls of Receive side by side. Each has its own answer.
+	ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error)
 	// Pay pays an address or a request. Look at the payment's state.
 	Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error)
+	// PayMany makes up to 1,000 calls of Pay side by side. Each has its own answer.
+	PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error)
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
@@ -551,6 +663,8 @@ type WalletServiceHandler interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// ListDeliveries gives the receipts that payees' banks have yet to take.
+	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
 	// Sign gives a payment the signature of its owner's device, and settles it.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
@@ -567,6 +681,10 @@ type WalletServiceHandler interface {
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
+	// CutOff closes the books as of one moment. The name stands for that moment for good, and a repeat returns it.
+	CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error)
+	// ClosingBalances gives what up to 10,000 owners held at a cut-off, in order of their names.
+	ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
 	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
@@ -611,6 +729,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("ListOwners")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceSetControlsHandler := connect.NewUnaryHandler(
+		WalletServiceSetControlsProcedure,
+		svc.SetControls,
+		connect.WithSchema(walletServiceMethods.ByName("SetControls")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServiceMakeRequestHandler := connect.NewUnaryHandler(
 		WalletServiceMakeRequestProcedure,
 		svc.MakeRequest,
@@ -629,10 +753,22 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("Receive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceReceiveManyHandler := connect.NewUnaryHandler(
+		WalletServiceReceiveManyProcedure,
+		svc.ReceiveMany,
+		connect.WithSchema(walletServiceMethods.ByName("ReceiveMany")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServicePayHandler := connect.NewUnaryHandler(
 		WalletServicePayProcedure,
 		svc.Pay,
 		connect.WithSchema(walletServiceMethods.ByName("Pay")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServicePayManyHandler := connect.NewUnaryHandler(
+		WalletServicePayManyProcedure,
+		svc.PayMany,
+		connect.WithSchema(walletServiceMethods.ByName("PayMany")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceRefundHandler := connect.NewUnaryHandler(
@@ -663,6 +799,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		WalletServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(walletServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceListDeliveriesHandler := connect.NewUnaryHandler(
+		WalletServiceListDeliveriesProcedure,
+		svc.ListDeliveries,
+		connect.WithSchema(walletServiceMethods.ByName("ListDeliveries")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceSignHandler := connect.NewUnaryHandler(
@@ -711,6 +853,18 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		WalletServiceFeedProcedure,
 		svc.Feed,
 		connect.WithSchema(walletServiceMethods.ByName("Feed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceCutOffHandler := connect.NewUnaryHandler(
+		WalletServiceCutOffProcedure,
+		svc.CutOff,
+		connect.WithSchema(walletServiceMethods.ByName("CutOff")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceClosingBalancesHandler := connect.NewUnaryHandler(
+		WalletServiceClosingBalancesProcedure,
+		svc.ClosingBalances,
+		connect.WithSchema(walletServiceMethods.ByName("ClosingBalances")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceGetBookHandler := connect.NewUnaryHandler(
@@ -775,14 +929,20 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetOwnerHandler.ServeHTTP(w, r)
 		case WalletServiceListOwnersProcedure:
 			walletServiceListOwnersHandler.ServeHTTP(w, r)
+		case WalletServiceSetControlsProcedure:
+			walletServiceSetControlsHandler.ServeHTTP(w, r)
 		case WalletServiceMakeRequestProcedure:
 			walletServiceMakeRequestHandler.ServeHTTP(w, r)
 		case WalletServiceGetRequestProcedure:
 			walletServiceGetRequestHandler.ServeHTTP(w, r)
 		case WalletServiceReceiveProcedure:
 			walletServiceReceiveHandler.ServeHTTP(w, r)
+		case WalletServiceReceiveManyProcedure:
+			walletServiceReceiveManyHandler.ServeHTTP(w, r)
 		case WalletServicePayProcedure:
 			walletServicePayHandler.ServeHTTP(w, r)
+		case WalletServicePayManyProcedure:
+			walletServicePayManyHandler.ServeHTTP(w, r)
 		case WalletServiceRefundProcedure:
 			walletServiceRefundHandler.ServeHTTP(w, r)
 		case WalletServicePayListProcedure:
@@ -793,6 +953,8 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetPaymentHandler.ServeHTTP(w, r)
 		case WalletServiceCancelProcedure:
 			walletServiceCancelHandler.ServeHTTP(w, r)
+		case WalletServiceListDeliveriesProcedure:
+			walletServiceListDeliveriesHandler.ServeHTTP(w, r)
 		case WalletServiceSignProcedure:
 			walletServiceSignHandler.ServeHTTP(w, r)
 		case WalletServiceProveProcedure:
@@ -809,6 +971,10 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceStatementHandler.ServeHTTP(w, r)
 		case WalletServiceFeedProcedure:
 			walletServiceFeedHandler.ServeHTTP(w, r)
+		case WalletServiceCutOffProcedure:
+			walletServiceCutOffHandler.ServeHTTP(w, r)
+		case WalletServiceClosingBalancesProcedure:
+			walletServiceClosingBalancesHandler.ServeHTTP(w, r)
 		case WalletServiceGetBookProcedure:
 			walletServiceGetBookHandler.ServeHTTP(w, r)
 		case WalletServicePrepareOrderProcedure:
@@ -848,6 +1014,10 @@ func (UnimplementedWalletServiceHandler) ListOwners(context.Context, *connect.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListOwners is not implemented"))
 }
 
+func (UnimplementedWalletServiceHandler) SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.SetControls is not implemented"))
+}
+
 func (UnimplementedWalletServiceHandler) MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.MakeRequest is not implemented"))
 }
@@ -860,8 +1030,16 @@ func (UnimplementedWalletServiceHandler) Receive(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Receive is not implemented"))
 }
 
+func (UnimplementedWalletServiceHandler) ReceiveMany(context.Context, *connect.Request[walletapi.ReceiveManyRequest]) (*connect.Response[walletapi.ReceiveManyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ReceiveMany is not implemented"))
+}
+
 func (UnimplementedWalletServiceHandler) Pay(context.Context, *connect.Request[walletapi.PayRequest]) (*connect.Response[walletapi.PayResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Pay is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) PayMany(context.Context, *connect.Request[walletapi.PayManyRequest]) (*connect.Response[walletapi.PayManyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.PayMany is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error) {
@@ -882,6 +1060,10 @@ func (UnimplementedWalletServiceHandler) GetPayment(context.Context, *connect.Re
 
 func (UnimplementedWalletServiceHandler) Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Cancel is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListDeliveries is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error) {
@@ -914,6 +1096,14 @@ func (UnimplementedWalletServiceHandler) Statement(context.Context, *connect.Req
 
 func (UnimplementedWalletServiceHandler) Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Feed is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) CutOff(context.Context, *connect.Request[walletapi.CutOffRequest]) (*connect.Response[walletapi.CutOffResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.CutOff is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) ClosingBalances(context.Context, *connect.Request[walletapi.ClosingBalancesRequest]) (*connect.Response[walletapi.ClosingBalancesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ClosingBalances is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error) {
@@ -950,4 +1140,76 @@ func (UnimplementedWalletServiceHandler) Maintain(context.Context, *connect.Requ
 
 func (UnimplementedWalletServiceHandler) Callers(context.Context, *connect.Request[walletapi.CallersRequest]) (*connect.Response[walletapi.CallersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Callers is not implemented"))
+}
+
+// DeliveryServiceClient is a client for the kestrel.wallet.v1.DeliveryService service.
+type DeliveryServiceClient interface {
+	// Deliver hands in up to 2,000 receipts. It is safe to repeat.
+	Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error)
+}
+
+// NewDeliveryServiceClient constructs a client for the kestrel.wallet.v1.DeliveryService service.
+// By default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped
+// responses, and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewDeliveryServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) DeliveryServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	deliveryServiceMethods := walletapi.File_kestrel_wallet_v1_wallet_proto.Services().ByName("DeliveryService").Methods()
+	return &deliveryServiceClient{
+		deliver: connect.NewClient[walletapi.DeliverRequest, walletapi.DeliverResponse](
+			httpClient,
+			baseURL+DeliveryServiceDeliverProcedure,
+			connect.WithSchema(deliveryServiceMethods.ByName("Deliver")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// deliveryServiceClient implements DeliveryServiceClient.
+type deliveryServiceClient struct {
+	deliver *connect.Client[walletapi.DeliverRequest, walletapi.DeliverResponse]
+}
+
+// Deliver calls kestrel.wallet.v1.DeliveryService.Deliver.
+func (c *deliveryServiceClient) Deliver(ctx context.Context, req *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error) {
+	return c.deliver.CallUnary(ctx, req)
+}
+
+// DeliveryServiceHandler is an implementation of the kestrel.wallet.v1.DeliveryService service.
+type DeliveryServiceHandler interface {
+	// Deliver hands in up to 2,000 receipts. It is safe to repeat.
+	Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error)
+}
+
+// NewDeliveryServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewDeliveryServiceHandler(svc DeliveryServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	deliveryServiceMethods := walletapi.File_kestrel_wallet_v1_wallet_proto.Services().ByName("DeliveryService").Methods()
+	deliveryServiceDeliverHandler := connect.NewUnaryHandler(
+		DeliveryServiceDeliverProcedure,
+		svc.Deliver,
+		connect.WithSchema(deliveryServiceMethods.ByName("Deliver")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/kestrel.wallet.v1.DeliveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case DeliveryServiceDeliverProcedure:
+			deliveryServiceDeliverHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedDeliveryServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedDeliveryServiceHandler struct{}
+
+func (UnimplementedDeliveryServiceHandler) Deliver(context.Context, *connect.Request[walletapi.DeliverRequest]) (*connect.Response[walletapi.DeliverResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.DeliveryService.Deliver is not implemented"))
 }
