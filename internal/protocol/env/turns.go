@@ -12,8 +12,8 @@ type Line uint8
 // The lines, the most urgent first. Work that finishes payments goes before work that starts them or asks about them,
 // since the second can only grow while the first waits.
 const (
-	RaftLine    Line = iota // heartbeats, votes, entries, acknowledgements, testimonies, and writes that have finished
-	OtherLine               // orders, votes, answers and all else
+	RaftLine    Line = iota // heartbeats, votes, entries, acknowledgements, and writes that have finished
+	OtherLine               // orders, votes, testimonies, answers and all else
 	NewWorkLine             // payments, and questions about them and about coins
 	Lines       = 3
 )
@@ -21,7 +21,7 @@ const (
 // LineOf returns the line in which a frame waits.
 func LineOf(frame []byte) Line {
 	switch protocol.KindOf(frame) {
-	case protocol.KindRaftUrgent, protocol.KindRaftLog, protocol.KindTestimony:
+	case protocol.KindRaftUrgent, protocol.KindRaftLog:
 		return RaftLine
 	case protocol.KindSubmit, protocol.KindAsk, protocol.KindLookup:
 		return NewWorkLine
