@@ -16,13 +16,15 @@ import (
 //
 // On a machine that is short of cores, a replica waits longer for them once it leads. So it tells no speed, and outpaces nobody.
 // A container's quota does the same unseen. So one that was slow as the leader goes on
-// telling that speed for a time, which doubles when that happens again. See also [patience.sampleSpeed].
+// telling that speed for a time, which doubles when that happens again. One that stays slow as a follower
+// was not slowed by the lead, and tells its true speed. Otherwise two such spells would leave too few peers to outpace a third leader. See also [patience.sampleSpeed].
 type speed struct {
 	steady float64 // falls at once, and rises over steadySpan
 	at     time.Duration
 
 	ledSlowly bool          // at the last tick
 	slowTerms int           // that we have lately ended so
+	ledAt     time.Duration // when it last led
 	heldUntil time.Duration // steady does not rise before
 
 	busyAt      time.Duration // when leading would have filled busyShare of our time
@@ -56,6 +58,11 @@ func (s *speed) sample(v *Input) {
 			s.slowTerms = 0
 		}
 		s.heldUntil, s.slowTerms = v.Now+timing.Backoff(demotionTime, longestHold, s.slowTerms), s.slowTerms+1
+	}
+	if v.Own.Leads {
+		s.ledAt = v.Now
+	} else if v.Now-s.ledAt > timing.Settle && s.outpacedFor == peers.CalmInterval {
+		s.heldUntil, s.slowTerms = 0, 0
 	}
 	if v.Now >= s.heldUntil {
 		s.steady += (present - s.steady) * min(float64(passed)/float64(steadySpan), 1)

@@ -102,6 +102,18 @@ func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatStayedSlowAsAFollowerTellsItsTrueSpeedOnceItIsWell(t *testing.T) {
+	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
+	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
+	s.until(time.Minute, HandOver)
+	s.view.Own.Leads = false
+	s.until(5*time.Second, HandOver)
+	s.view.Load.Speed = 100
+	if s.until(steadyTime, HandOver); s.view.Own.Speed < 90 {
+		t.Errorf("it still tells a speed of %d", s.view.Own.Speed)
+	}
+}
+
 func TestAReplicaOnAFullMachineOutpacesNobody(t *testing.T) {
 	s := newSpeedRig(1, [...]int{50, 0, 100, 100, 100})
 	s.view.Load.MachineFull = true
