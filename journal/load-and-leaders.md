@@ -1,0 +1,60 @@
+# Load, stops and the lead
+
+Current. 2027-01-10. It adds to [telling a slow leader from a busy one](slow-leaders.md). The baseline is 61e8263a.
+
+## The problem
+
+On fifteen noisy machines, two lost sites beside a robbed one [left a backlog that never cleared](where-the-time-goes.md#what-stands-in-the-way). Apart from the coordinator's own work, we saw five causes.
+
+| what happened | the rule now | evidence |
+|---|---|---|
+| A coordinator's witness took 114 ms, and a shard's 21. Testimonies and votes waited behind questions. | Work that finishes payments goes first. Questions share the line of new payments. | Behind 200 questions, a vote is taken first or second, and was taken last. Not measured by itself on real processes. |
+| Followers evicted leaders that carried twice the usual load, 5 and 13 times. | A leader that has gained on a backlog may be late while its log moves. | See below. |
+| Leaders returned to the preferred site amid the backlog. | None returns until no payment has queued for 250 ms at a coordinator, for 2 s. With 100 ms, none ever returned on processors that were four fifths full. | A test of the rule only. |
+| Two new leaders stepped down for "no majority follows", with three sites up. | If no other site is in anyone's reach, a leader waits 850 ms, and not 550. Nobody could be elected without it. | A test of the rule only. |
+| The robbed machine won elections. And a few stops passed for a slow machine ([4101](bugs/4101-four-seeds-of-five-thousand.md)). | A leader is judged by its last eight ticks, less the worst two. A candidate is judged by all eight, and wakes every 5 ms while its leader is silent. | See below. |
+
+A fourth line for questions would have starved the log's, since each lower line may take a third of the time.
+We also moved testimonies into the log's line. Three simulations of scarce processors then failed, two with evictions, and all three passed once that was undone. We did not trace why.
+
+## A backlog
+
+The simulator had never evicted a leader under a backlog, since its links have a steady capacity. It does once they waver. In `TestABacklogOnLinksThatWaverCostsNoLeader` each carries 1.3 or 3.5 times the usual load, drawn twice a second, and four times the load comes for 4 s.
+These are four draws, each with one coordinator and with two.
+
+| | runs with evictions | longest wait, s: mean, worst |
+|---|---|---|
+| without the rule | 7 of 8 | 2.9, 4.0 |
+| with it | 0 of 8 | 3.7, 5.6 |
+
+**The rule made the waits longer here.** An eviction moves the shards' leaders off the coordinators' site, so two links carry the backlog. In the simulator that gains more than the election costs.
+We kept the rule because on machines the evictions came in chains, and blame then moved the rest. One longer simulated run did that too, with four evictions and waits of 7 s. **Only machines can show that this choice is right.** To spread the leaders on purpose, by hand-overs, might give both gains.
+
+A faulty leader causes a backlog too, so a backlog alone can excuse nobody. Nor can the rate of the moment, which falls below the usual in a dip. So followers add up what the leader carries beyond the usual load, to at most a second of it.
+The usual load must be learnt while nothing queues, which only a coordinator knows. Its leader says so in its heartbeats, and its followers tell their own sites. A step from idle is not excused, since a thin leader also carries more than nothing.
+
+## The robbed candidate
+
+`payday` ran at 170,000 a second on 32 quiet cores, with `--site-mbit 1224 --duration 12s --fault-for 7s --fault robbed-two-sites`. Each row is three runs, in turn with the baseline's.
+
+ROWS
+
+The journal had guessed that a coordinator's follower is too idle to count as slow. Dropping that threshold did not stop it from winning. A process that sleeps through a stop never learns of it, and a follower whose leader has vanished sleeps for 50 ms at a time.
+
+## Leaders that are robbed in turn
+
+`robbed-some` can strike one group's leader three times running, and the third then stayed for 3 s, and a fourth for 9. By our reading, the first two went on telling their low speeds for 30 s, so too few peers outpaced the third.
+That memory is for slowness that comes with the lead. A replica that is still slow two seconds after it has handed over now drops it. Only a test of the rule shows this, since the same victims now meet other leaders.
+
+## A successor that was overtaken
+
+Twice in about 25 runs of the scripts in `lab/stalls`, a third site took the lead from a named successor. It heard from the old leader that the term had ended, before it heard that the successor stood. The term after a hand-over now begins as the successor's round.
+
+## Found on the way
+
+`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` mostly kills replicas that have already stepped down, as its links became slow. In one seed of a trial build the coordinator's leader lasted until it was killed. Its payment then took 36 s, where 30 are promised:
+13 to elect, with round trips of 2 to 4 s, and 19 more to confirm. That is not traced.
+
+## Not done
+
+No damper was deleted, and there are more rules than before. We did not hold the pre-vote within the silence. It would gain one round trip, about 60 ms, but a leader that is stopped for 250 ms just before a heartbeat would then have no margin left.
