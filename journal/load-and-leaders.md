@@ -37,7 +37,10 @@ The usual load must be learnt while nothing queues, which only a coordinator kno
 
 `payday` ran at 170,000 a second on 32 quiet cores, with `--site-mbit 1224 --duration 12s --fault-for 7s --fault robbed-two-sites`. Each row is three runs, in turn with the baseline's.
 
-ROWS
+| | longest wait, s | payments over 2 s, in thousands | elections that the robbed site won, of 12 |
+|---|---|---|---|
+| the baseline | 3.0, 2.8, 3.7 | 144, 114, 86 | 5 |
+| dfb588a9, without the waking, and with the worst ticks left out for candidates too | 2.6, 2.6, 2.5 | 53, 22, 26 | 7 |
 
 The journal had guessed that a coordinator's follower is too idle to count as slow. Dropping that threshold did not stop it from winning. A process that sleeps through a stop never learns of it, and a follower whose leader has vanished sleeps for 50 ms at a time.
 
