@@ -21,7 +21,7 @@ func (s providerService) SubmitMany(ctx context.Context, r *connect.Request[api.
 	answers := newAnswers[api.Reason](len(payments) + len(refs))
 	var asked request = &streamedQuestions{refs, guard.Items(refs), answers.put}
 	if len(payments) > 0 {
-		asked = s.newSubmission(callOf(ctx).account, payments, r.Msg.AgeMs, answers.put)
+		asked = s.newSubmission(callOf(ctx).account, payments, r.Msg.AgeMs, answers.put).hinted(r.Msg.Hints)
 	}
 	reasons, err := await(ctx, s.Gateway, asked, answers)
 	if err != nil {
