@@ -15,9 +15,13 @@ type history struct {
 	Config
 	lastLeader   leaderTerm // the last term known to have had a leader
 	patience     patience
+	backlog      backlog
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
 	unfitUntil   [protocol.Sites]time.Duration // a site has handed over to a fitter one, which is remembered until then
-	handBacks    int                           // to the preferred site, since it last kept the leadership for long
+	// owesSample says that we have failed as the leader, and no [peers.Sample] of ours has arrived since. Time alone mends nothing,
+	// and a follower sends only small frames, so a site that loses large ones would otherwise pass for sound until it led again.
+	owesSample bool
+	handBacks  int // to the preferred site, since it last kept the leadership for long
 }
 
 // A leaderTerm is a term and its leader.
@@ -38,6 +42,7 @@ func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
 	s.patience.sample(v, late)
 	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
+	s.backlog.sample(v.Now, float64(s.leaderThroughput()))
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}
@@ -60,6 +65,13 @@ func (s *history) leaderIsSlow() bool {
 	return site == v.Own.ID.Site() && s.speed.slow || v.Peers[site].Slow
 }
 
+func (s *history) leaderThroughput() int {
+	if v := s.view; !v.Own.Leads {
+		return v.Peers[s.lastLeader.leader].Throughput
+	}
+	return s.view.Own.Throughput
+}
+
 // leaderPause returns the pause that our leader has announced.
 func (s *history) leaderPause() time.Duration {
 	v := s.view
@@ -71,6 +83,7 @@ func (s *history) leaderPause() time.Duration {
 
 func (s *history) demote(site protocol.Site, failedAt time.Duration) {
 	s.demotedUntil[site] = max(s.demotedUntil[site], failedAt+demotionTime)
+	s.owesSample = s.owesSample || site == s.view.Own.ID.Site()
 }
 
 func (s *history) demotedFor(site protocol.Site) time.Duration {
