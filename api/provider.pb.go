@@ -848,7 +848,9 @@ type SubmitRequest struct {
 	// The canonical bytes of a signed payment.
 	Payment []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
 	// As in SubmitStreamRequest.
-	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// As in SubmitStreamRequest.
+	Hints         []byte `protobuf:"bytes,3,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +897,13 @@ func (x *SubmitRequest) GetAgeMs() uint32 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetHints() []byte {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
 }
 
 type SubmitResponse struct {
@@ -967,6 +976,125 @@ func (x *SubmitResponse) GetId() string {
 	return ""
 }
 
+// A request has payments or refs, and not both.
+type SubmitManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical bytes of signed payments.
+	Payments [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	// As in SubmitStreamRequest.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Asks what becomes of payments that are being sent to another site. An answer is as from Outcomes, but
+	// "undecided" comes only after half a second.
+	Refs []*Ref `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	// As in SubmitStreamRequest.
+	Hints         []byte `protobuf:"bytes,4,opt,name=hints,proto3" json:"hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitManyRequest) Reset() {
+	*x = SubmitManyRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitManyRequest) ProtoMessage() {}
+
+func (x *SubmitManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitManyRequest.ProtoReflect.Descriptor instead.
+func (*SubmitManyRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SubmitManyRequest) GetPayments() [][]byte {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *SubmitManyRequest) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *SubmitManyRequest) GetRefs() []*Ref {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *SubmitManyRequest) GetHints() []byte {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+type SubmitManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each payment or reference, in order.
+	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitManyResponse) Reset() {
+	*x = SubmitManyResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitManyResponse) ProtoMessage() {}
+
+func (x *SubmitManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitManyResponse.ProtoReflect.Descriptor instead.
+func (*SubmitManyResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SubmitManyResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical bytes. A stream's payments are numbered from 0, in the order sent.
@@ -980,14 +1108,20 @@ type SubmitStreamRequest struct {
 	// Asks what becomes of payments that were sent to another site. Each takes 40 bytes: the expiry as eight, big-endian, and the digest.
 	// They are numbered and answered like payments, and a message has only one sort. An answer is as from Outcomes, but
 	// "undecided" comes only after half a second. Send none until a response has had takes_refs.
-	Refs          []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	// Optional. For each payment in turn, one byte that counts its hints, and then 64 bytes for each: see "Signatures" in docs/protocol.md.
+	// They make the payments cheaper to check. No answer depends on them, whatever they hold.
+	Hints []byte `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
+	// Asks for few heartbeats, until a message comes without this. On a quiet stream, a message
+	// without this, or with no payments or refs, gets a response at once.
+	Quiet         bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1133,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1146,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitStreamRequest) GetPayments() [][]byte {
@@ -1043,6 +1177,20 @@ func (x *SubmitStreamRequest) GetRefs() []byte {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetHints() []byte {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+func (x *SubmitStreamRequest) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
 type SubmitStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,14 +1206,22 @@ type SubmitStreamResponse struct {
 	TakesRefs bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
 	// While the cluster is short of room: how many payments, not counting refs, the stream may have carried in all.
 	// Keep further ones until a later response allows them, or they may be refused. 0 is no bound.
-	Credit        uint64 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint64 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The validator takes quiet, and gives the fields below.
+	TakesQuiet bool `protobuf:"varint,7,opt,name=takes_quiet,json=takesQuiet,proto3" json:"takes_quiet,omitempty"`
+	// The next response may take 250 ms while anything is unanswered, and otherwise 5 s.
+	Quiet bool `protobuf:"varint,8,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// As in InfoResponse, or 0 if Info has more to say. A quiet stream gets a response as soon as it changes. Until it does, nobody need call Info.
+	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in InfoResponse.
+	ServerTime    int64 `protobuf:"varint,10,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1233,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1246,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitStreamResponse) GetNumbers() []uint64 {
@@ -1135,6 +1291,34 @@ func (x *SubmitStreamResponse) GetCredit() uint64 {
 	return 0
 }
 
+func (x *SubmitStreamResponse) GetTakesQuiet() bool {
+	if x != nil {
+		return x.TakesQuiet
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetServerTime() int64 {
+	if x != nil {
+		return x.ServerTime
+	}
+	return 0
+}
+
 // Ref names a payment. The server derives the id from it.
 type Ref struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1148,7 +1332,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1344,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1357,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ref) GetExpiry() int64 {
@@ -1191,15 +1375,17 @@ func (x *Ref) GetDigest() string {
 }
 
 type OutcomesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          []*Ref                 `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  []*Ref                 `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	// In place of refs: 40 bytes for each, as in a stream. Send none until a response has had takes_packed.
+	PackedRefs    []byte `protobuf:"bytes,2,opt,name=packed_refs,json=packedRefs,proto3" json:"packed_refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1397,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1410,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutcomesRequest) GetRefs() []*Ref {
@@ -1234,17 +1420,28 @@ func (x *OutcomesRequest) GetRefs() []*Ref {
 	return nil
 }
 
+func (x *OutcomesRequest) GetPackedRefs() []byte {
+	if x != nil {
+		return x.PackedRefs
+	}
+	return nil
+}
+
 type OutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each reference, in order.
-	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// In place of outcomes, if the references were packed.
+	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
+	// The validator takes packed_refs and packed_coins.
+	TakesPacked   bool `protobuf:"varint,3,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1453,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1466,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomesResponse) GetOutcomes() []*Outcome {
@@ -1277,6 +1474,20 @@ func (x *OutcomesResponse) GetOutcomes() []*Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *OutcomesResponse) GetReasons() []Reason {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
+func (x *OutcomesResponse) GetTakesPacked() bool {
+	if x != nil {
+		return x.TakesPacked
+	}
+	return false
 }
 
 type Outcome struct {
@@ -1289,7 +1500,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1512,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1525,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetAnswer() Answer {
@@ -1349,7 +1560,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1572,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1585,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Coin) GetPayment() string {
@@ -1420,15 +1631,17 @@ func (x *Coin) GetAuthority() bool {
 }
 
 type CoinsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coins         []*Coin                `protobuf:"bytes,1,rep,name=coins,proto3" json:"coins,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Coins []*Coin                `protobuf:"bytes,1,rep,name=coins,proto3" json:"coins,omitempty"`
+	// In place of coins: their bytes, as in a payment, end to end. Send none until a response has had takes_packed.
+	PackedCoins   []byte `protobuf:"bytes,2,opt,name=packed_coins,json=packedCoins,proto3" json:"packed_coins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoinsRequest) Reset() {
 	*x = CoinsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1653,7 @@ func (x *CoinsRequest) String() string {
 func (*CoinsRequest) ProtoMessage() {}
 
 func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1666,7 @@ func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsRequest.ProtoReflect.Descriptor instead.
 func (*CoinsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CoinsRequest) GetCoins() []*Coin {
@@ -1463,17 +1676,26 @@ func (x *CoinsRequest) GetCoins() []*Coin {
 	return nil
 }
 
+func (x *CoinsRequest) GetPackedCoins() []byte {
+	if x != nil {
+		return x.PackedCoins
+	}
+	return nil
+}
+
 type CoinsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each coin, in order.
-	States        []CoinState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	States []CoinState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	// The validator takes packed_refs and packed_coins.
+	TakesPacked   bool `protobuf:"varint,2,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoinsResponse) Reset() {
 	*x = CoinsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1707,7 @@ func (x *CoinsResponse) String() string {
 func (*CoinsResponse) ProtoMessage() {}
 
 func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1720,7 @@ func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsResponse.ProtoReflect.Descriptor instead.
 func (*CoinsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoinsResponse) GetStates() []CoinState {
@@ -1506,6 +1728,13 @@ func (x *CoinsResponse) GetStates() []CoinState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *CoinsResponse) GetTakesPacked() bool {
+	if x != nil {
+		return x.TakesPacked
+	}
+	return false
 }
 
 type ProofsRequest struct {
@@ -1517,7 +1746,7 @@ type ProofsRequest struct {
 
 func (x *ProofsRequest) Reset() {
 	*x = ProofsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1758,7 @@ func (x *ProofsRequest) String() string {
 func (*ProofsRequest) ProtoMessage() {}
 
 func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1771,7 @@ func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsRequest.ProtoReflect.Descriptor instead.
 func (*ProofsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofsRequest) GetRefs() []*Ref {
@@ -1562,7 +1791,7 @@ type ProofsResponse struct {
 
 func (x *ProofsResponse) Reset() {
 	*x = ProofsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1803,7 @@ func (x *ProofsResponse) String() string {
 func (*ProofsResponse) ProtoMessage() {}
 
 func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1816,7 @@ func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsResponse.ProtoReflect.Descriptor instead.
 func (*ProofsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofsResponse) GetProofs() []*Proof {
@@ -1607,7 +1836,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1848,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1861,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetAttestations() []*Attestation {
@@ -1658,7 +1887,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1899,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1912,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Attestation) GetCoordinator() uint32 {
@@ -1724,7 +1953,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1965,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1978,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryRequest) GetProvider() string {
@@ -1772,7 +2001,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2013,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2026,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryResponse) GetAddresses() []string {
@@ -1824,7 +2053,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2065,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2078,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdvanceRequest) GetAdvance() []byte {
@@ -1872,7 +2101,7 @@ type AdvanceResponse struct {
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2113,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2126,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdvanceResponse) GetVerdict() TurnVerdict {
@@ -1938,7 +2167,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2179,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2192,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -1983,7 +2212,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2224,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2237,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -2071,20 +2300,30 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11max_payment_bytes\x18\x05 \x01(\rR\x0fmaxPaymentBytes\x12\x1b\n" +
 	"\tmax_value\x18\x06 \x01(\x04R\bmaxValue\x12*\n" +
 	"\x11max_request_items\x18\a \x01(\rR\x0fmaxRequestItems\x12*\n" +
-	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\"@\n" +
+	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\"V\n" +
 	"\rSubmitRequest\x12\x18\n" +
 	"\apayment\x18\x01 \x01(\fR\apayment\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x90\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x14\n" +
+	"\x05hints\x18\x03 \x01(\fR\x05hints\"\x90\x01\n" +
 	"\x0eSubmitResponse\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\x81\x01\n" +
+	"\x11SubmitManyRequest\x12\x1a\n" +
+	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12#\n" +
+	"\x04refs\x18\x03 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\x12\x14\n" +
+	"\x05hints\x18\x04 \x01(\fR\x05hints\"E\n" +
+	"\x12SubmitManyResponse\x12/\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\xa2\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
-	"\x04refs\x18\x04 \x01(\fR\x04refs\"\xde\x01\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\x12\x14\n" +
+	"\x05hints\x18\x05 \x01(\fR\x05hints\x12\x14\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
@@ -2092,14 +2331,26 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\x12\x1d\n" +
 	"\n" +
 	"takes_refs\x18\x05 \x01(\bR\ttakesRefs\x12\x16\n" +
-	"\x06credit\x18\x06 \x01(\x04R\x06credit\"5\n" +
+	"\x06credit\x18\x06 \x01(\x04R\x06credit\x12\x1f\n" +
+	"\vtakes_quiet\x18\a \x01(\bR\n" +
+	"takesQuiet\x12\x14\n" +
+	"\x05quiet\x18\b \x01(\bR\x05quiet\x12\x1f\n" +
+	"\vmap_version\x18\t \x01(\x04R\n" +
+	"mapVersion\x12\x1f\n" +
+	"\vserver_time\x18\n" +
+	" \x01(\x03R\n" +
+	"serverTime\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"W\n" +
 	"\x0fOutcomesRequest\x12#\n" +
-	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\"C\n" +
+	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\x12\x1f\n" +
+	"\vpacked_refs\x18\x02 \x01(\fR\n" +
+	"packedRefs\"\x94\x01\n" +
 	"\x10OutcomesResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\x12,\n" +
+	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12!\n" +
+	"\ftakes_packed\x18\x03 \x01(\bR\vtakesPacked\"a\n" +
 	"\aOutcome\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xc5\x01\n" +
@@ -2112,11 +2363,13 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\x04R\x05value\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\bR\tauthorityB\b\n" +
 	"\x06_indexB\x0e\n" +
-	"\f_key_version\"6\n" +
+	"\f_key_version\"Y\n" +
 	"\fCoinsRequest\x12&\n" +
-	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\">\n" +
+	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\x12!\n" +
+	"\fpacked_coins\x18\x02 \x01(\fR\vpackedCoins\"a\n" +
 	"\rCoinsResponse\x12-\n" +
-	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\"4\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\x12!\n" +
+	"\ftakes_packed\x18\x02 \x01(\bR\vtakesPacked\"4\n" +
 	"\rProofsRequest\x12#\n" +
 	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\";\n" +
 	"\x0eProofsResponse\x12)\n" +
@@ -2191,10 +2444,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11TURN_VERDICT_LOST\x10\x02\x12\x19\n" +
 	"\x15TURN_VERDICT_RESTORED\x10\x03\x12\x15\n" +
 	"\x11TURN_VERDICT_FULL\x10\x04\x12\x1b\n" +
-	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xa4\x05\n" +
+	"\x17TURN_VERDICT_NOT_IN_USE\x10\x052\xf6\x05\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
+	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12P\n" +
+	"\n" +
+	"SubmitMany\x12\x1d.kestrel.v1.SubmitManyRequest\x1a\x1e.kestrel.v1.SubmitManyResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -2216,7 +2471,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -2230,25 +2485,27 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*Limits)(nil),               // 9: kestrel.v1.Limits
 	(*SubmitRequest)(nil),        // 10: kestrel.v1.SubmitRequest
 	(*SubmitResponse)(nil),       // 11: kestrel.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),  // 12: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 13: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 14: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 15: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 16: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 17: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 18: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 19: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 20: kestrel.v1.CoinsResponse
-	(*ProofsRequest)(nil),        // 21: kestrel.v1.ProofsRequest
-	(*ProofsResponse)(nil),       // 22: kestrel.v1.ProofsResponse
-	(*Proof)(nil),                // 23: kestrel.v1.Proof
-	(*Attestation)(nil),          // 24: kestrel.v1.Attestation
-	(*DirectoryRequest)(nil),     // 25: kestrel.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),    // 26: kestrel.v1.DirectoryResponse
-	(*AdvanceRequest)(nil),       // 27: kestrel.v1.AdvanceRequest
-	(*AdvanceResponse)(nil),      // 28: kestrel.v1.AdvanceResponse
-	(*LineageRequest)(nil),       // 29: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 30: kestrel.v1.LineageResponse
+	(*SubmitManyRequest)(nil),    // 12: kestrel.v1.SubmitManyRequest
+	(*SubmitManyResponse)(nil),   // 13: kestrel.v1.SubmitManyResponse
+	(*SubmitStreamRequest)(nil),  // 14: kestrel.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil), // 15: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 16: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 17: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 18: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 19: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 20: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 21: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 22: kestrel.v1.CoinsResponse
+	(*ProofsRequest)(nil),        // 23: kestrel.v1.ProofsRequest
+	(*ProofsResponse)(nil),       // 24: kestrel.v1.ProofsResponse
+	(*Proof)(nil),                // 25: kestrel.v1.Proof
+	(*Attestation)(nil),          // 26: kestrel.v1.Attestation
+	(*DirectoryRequest)(nil),     // 27: kestrel.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),    // 28: kestrel.v1.DirectoryResponse
+	(*AdvanceRequest)(nil),       // 29: kestrel.v1.AdvanceRequest
+	(*AdvanceResponse)(nil),      // 30: kestrel.v1.AdvanceResponse
+	(*LineageRequest)(nil),       // 31: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 32: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	9,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -2257,40 +2514,45 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	7,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
 	0,  // 4: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
 	1,  // 5: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
-	1,  // 6: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	14, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	17, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	0,  // 9: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 10: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	18, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 12: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	14, // 13: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
-	23, // 14: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
-	24, // 15: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
-	3,  // 16: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
-	4,  // 17: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	10, // 18: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	12, // 19: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	15, // 20: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	19, // 21: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	21, // 22: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	25, // 23: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
-	29, // 24: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	27, // 25: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
-	5,  // 26: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	11, // 27: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	13, // 28: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	16, // 29: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	20, // 30: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	22, // 31: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	26, // 32: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
-	30, // 33: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	28, // 34: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 6: kestrel.v1.SubmitManyRequest.refs:type_name -> kestrel.v1.Ref
+	19, // 7: kestrel.v1.SubmitManyResponse.outcomes:type_name -> kestrel.v1.Outcome
+	1,  // 8: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
+	16, // 9: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	19, // 10: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	1,  // 11: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
+	0,  // 12: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 13: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	20, // 14: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 15: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	16, // 16: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	25, // 17: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	26, // 18: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 19: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
+	4,  // 20: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	10, // 21: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	12, // 22: kestrel.v1.ProviderService.SubmitMany:input_type -> kestrel.v1.SubmitManyRequest
+	14, // 23: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	17, // 24: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	21, // 25: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	23, // 26: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	27, // 27: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
+	31, // 28: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	29, // 29: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
+	5,  // 30: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	11, // 31: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	13, // 32: kestrel.v1.ProviderService.SubmitMany:output_type -> kestrel.v1.SubmitManyResponse
+	15, // 33: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	18, // 34: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	22, // 35: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	24, // 36: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	28, // 37: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
+	32, // 38: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	30, // 39: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -2298,14 +2560,14 @@ func file_kestrel_v1_provider_proto_init() {
 	if File_kestrel_v1_provider_proto != nil {
 		return
 	}
-	file_kestrel_v1_provider_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kestrel_v1_provider_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,6 +99,26 @@ func TestAHeartbeatWaitsBehindNoBacklog(t *testing.T) {
 	})
 }
 
+func TestWorkThatFinishesPaymentsWaitsBehindNoQuestions(t *testing.T) {
+	for _, finishing := range []protocol.Kind{protocol.KindTestimony, protocol.KindVotes, protocol.KindOrders} {
+		synctest.Test(t, func(t *testing.T) {
+			l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), laborious{took: make(chan bool, 201)}
+			for range 100 {
+				l.deliver(protocol.Node{}, []byte{byte(protocol.KindAsk)})
+				l.deliver(protocol.Node{}, []byte{byte(protocol.KindLookup)})
+			}
+			if l.deliver(protocol.Node{}, []byte{byte(finishing)}); l.Crowded() != 0 {
+				t.Error("questions count as payments that wait")
+			}
+			go l.run(t.Context(), p)
+			if first, second := <-p.took, <-p.took; first == second {
+				t.Errorf("a frame of kind %d was not one of the first two", finishing)
+			}
+			time.Sleep(time.Second) // for the rest
+		})
+	}
+}
+
 type idle struct{ env.Process }
 
 func (idle) Step() time.Duration                 { return env.Never }
@@ -169,4 +189,43 @@ func TestANodeWhoseDiskHangsAdoptsEachVersion(t *testing.T) {
 	case <-time.After(10 * time.Second):
 		t.Error("it waits for its disk")
 	}
+}
+
+// A reading process says what it was called for. It reads only Submits ahead.
+type reading struct {
+	idle
+	calls chan string
+}
+
+func (r reading) Receive(protocol.Node, []byte) error { r.calls <- "receive"; return nil }
+
+func (r reading) Read(_ protocol.Node, frame []byte) func() error {
+	if protocol.KindOf(frame) != protocol.KindSubmit {
+		return nil
+	}
+	r.calls <- "read"
+	return func() error { r.calls <- "finish"; return nil }
+}
+
+func TestAFrameIsReadWhileTheLoopIsBusyAndFinishedOnTheLoop(t *testing.T) {
+	l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), reading{calls: make(chan string, 4)}
+	go l.run(t.Context(), p)
+	expect := func(want string) {
+		if got := <-p.calls; got != want {
+			t.Fatalf("the call was %s, want %s", got, want)
+		}
+	}
+	free := make(chan struct{})
+	l.do(func() { p.calls <- "busy"; <-free })
+	expect("busy")
+	l.deliver(protocol.Node{}, []byte{byte(protocol.KindSubmit)})
+	expect("read")
+	beyond := make([]byte, maxReadAheadBytes)
+	beyond[0] = byte(protocol.KindSubmit)
+	l.deliver(protocol.Node{}, beyond)
+	close(free)
+	expect("finish")
+	expect("receive")
+	l.deliver(protocol.Node{}, []byte{byte(protocol.KindVotes)})
+	expect("receive")
 }
