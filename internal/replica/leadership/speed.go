@@ -16,20 +16,22 @@ import (
 //
 // On a machine that is short of cores, a replica waits longer for them once it leads. So it tells no speed, and outpaces nobody.
 // A container's quota does the same unseen. So one that was slow as the leader goes on
-// telling that speed for a time, which doubles when that happens again. See also [patience.sampleSpeed].
+// telling that speed for a time, which doubles when that happens again. One that stays slow as a follower
+// was not slowed by the lead, and tells its true speed. Otherwise two such spells would leave too few peers to outpace a third leader. See also [patience.sampleSpeed].
 type speed struct {
 	steady float64 // falls at once, and rises over steadySpan
 	at     time.Duration
 
 	ledSlowly bool          // at the last tick
 	slowTerms int           // that we have lately ended so
+	ledAt     time.Duration // when it last led
 	heldUntil time.Duration // steady does not rise before
 
 	busyAt      time.Duration // when leading would have filled busyShare of our time
 	wokeAt      time.Duration // from the last long stall
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
 	slow        bool
-	lags        bool // at the last tick we were busy, and most were at least a little quicker
+	lags        bool // at the last tick most were clearly quicker, or a little while we were busy; here every stop counts
 }
 
 const (
@@ -41,6 +43,8 @@ const (
 	leadersWork = 3
 	steadySpan  = timing.GiveUp
 	longestHold = 8 * demotionTime
+	// A stop shows only if the replica has work. So one whose leader has just fallen silent wakes every watchInterval, to learn before its turn whether it lags.
+	watchInterval = peers.HeartbeatInterval / 10
 )
 
 // sample is called at each tick.
@@ -55,6 +59,11 @@ func (s *speed) sample(v *Input) {
 		}
 		s.heldUntil, s.slowTerms = v.Now+timing.Backoff(demotionTime, longestHold, s.slowTerms), s.slowTerms+1
 	}
+	if v.Own.Leads {
+		s.ledAt = v.Now
+	} else if v.Now-s.ledAt > timing.Settle && s.outpacedFor == peers.CalmInterval {
+		s.heldUntil, s.slowTerms = 0, 0
+	}
 	if v.Now >= s.heldUntil {
 		s.steady += (present - s.steady) * min(float64(passed)/float64(steadySpan), 1)
 	}
@@ -66,7 +75,8 @@ func (s *speed) sample(v *Input) {
 	if busy {
 		s.busyAt = v.Now
 	}
-	s.lags = busy && isOutpaced(v, slightGain*present)
+	withStops := present * (1 - v.Load.Stopped)
+	s.lags = isOutpaced(v, clearGain*withStops) || busy && isOutpaced(v, slightGain*withStops)
 	if passed > timing.Failover/2 { // an outage, which says little of the next moments
 		s.wokeAt = v.Now
 	}
