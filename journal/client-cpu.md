@@ -25,3 +25,21 @@ It also tells the payee the payer's site, and puts a large bank's whole load on 
 
 Answers that come within 300 ms grow the window, and are forgotten over 500 ms. On a full link the queue makes answers late before the copies go to other sites, so the growth stops.
 A cluster that is slow stops it too. On two crowded cores that held a client to 17,000 answers a second, where it had 3,000.
+
+## Measured
+
+One run each on a quiet machine of 32 cores without IFMA, with five clients at 100,000 a second, from the generator's profile. Its payments were not steered in either, so steering's 3.6 µs comes on top of the first column.
+The cluster of the first run fell two seconds behind, which inflates it.
+
+| µs a payment | f88cf4e6 | 836acd12 |
+|---|---|---|
+| the journal, with its disk | 7.1 | 2.2 |
+| the sender, and the caller's callbacks | 6.4 | 3.4 |
+| `Send` | 3.0 | 1.9 |
+| the network | 3.9 | 3.0 |
+| all | 20.3 | 10.4 |
+
+**That misses the aim of 6.** The network alone is half of it, in the standard client of HTTP/2 and the kernel. `Send` decodes and hashes each payment again, for its ref, and a payment is still six allocations.
+
+A client that asked 100,000 questions a second, in calls of 20, got 3,000 answers a second and then none. It now got 35,000 a second in the first four seconds, and 104,000 after.
+It did not work off the backlog of that start, so the waits stayed at 2.2 s: 32 requests of 1,024 are all that may be under way. Doubling them broke the rule by which questions gather, and was reverted.

@@ -25,3 +25,11 @@ With 10,000 providers at the peak, about 44,000 payments a second travel alone, 
 - We first tested only the idle streams. One that had just been sent a question looked sound, and got the lost site's payments: 840 ms with two sites lost, against about 600.
 - A validator that had come back stayed "failing" until a probe settled there. An idle client has nothing to probe with, so it avoided its home for good.
 - Heartbeats for a few seconds after any trouble were dropped on paper. One election would have turned them on at 50,000 streams.
+
+## Measured
+
+On two crowded cores, 100 clients that each sent one payment a second cost the validators 7,700 µs a payment, and waited 1,329 ms at the median. With quiet streams that was 1,700 µs and 191 ms, most of it the validators' idle cost.
+
+**The bound at the peak has not been shown.** On one machine of 32 cores at 170,000 a second, five clients cost the servers 62 µs a payment. With 200 clients, f88cf4e6 settled half, and its generator took 20 cores.
+With 3,000, 836acd12 did not end in 130 s, and kept 26 cores busy. We suspect the generator: each client syncs its own journal twice for a payment that travels alone, and its state every second, all on one disk.
+That machine also allowed a process 20,000 descriptors, and a client needs six.

@@ -18,3 +18,11 @@ which passes each frame through three goroutines. **So refusing before the body 
   A higher price for refusals would have bounded each provider, and not their sum.
 - **`SubmitMany`** carries up to 4,096 payments, or their refs for the second site.
 - **The advice** now tells a lost site from a slow cluster, by calling `Info`. Only what a lost site holds is sent again at once. All other repeats share a budget, and a call.
+
+## Measured
+
+These are single runs on a quiet machine of 32 cores without IFMA. A program that follows the new advice sent 100,000 a second, for 23 µs a payment at the validators, where streams cost 18.5 to 21.
+As two sites were lost its p99 was 1.6 s, and 395 of 1,200,000 payments took just over two seconds.
+
+Five programs that follow the old advice, with Go's default of a new connection for every call that finds the others full, sent 15,000 a second. f88cf4e6 settled 1,200 to 4,100 a second.
+Against 836acd12 the programs ran out of descriptors. **So the pace of refusals protects the validator, and does not save such a program from itself.**
