@@ -1,6 +1,6 @@
 # P-256 in eight lanes
 
-2027-01-08. Current. [The manual](../docs/signatures.md) lists the proofs and tests.
+2027-01-08. Its price, its exceptions and its want of an equation are [replaced](hints.md). [The manual](../docs/signatures.md) lists the proofs and tests.
 
 ## The problem
 

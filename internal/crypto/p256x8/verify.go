@@ -8,7 +8,7 @@
 // and no later step makes it anything else. So a lane whose last Z is not zero has met no exception, and any
 // other is left to the library. Sums begin at a random point, so a signer can cause that only with a bad signature.
 //
-// Claims that come with hints take a fifth of the time, since one equation then checks them all.
+// Claims that come with hints take about a quarter of the time, since one equation then checks them all.
 //
 // The time that this package takes depends on its inputs, so it must never be given a secret.
 package p256x8
