@@ -24,7 +24,7 @@ var cases = flag.Int("cases", 2000, "how many signatures TestVerdictsMatchTheLib
 
 func TestTheSameWithoutTheVectorUnit(t *testing.T) { portable.Run(t, "Wycheproof|Fuzz|TheSame") }
 
-func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation") }
+func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation|Flipped") }
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -416,7 +416,7 @@ func TestAFlippedBitInAConstantOrTheTableFailsNoSignature(t *testing.T) {
 					t.Errorf("the verifier carried on with fault %d", i)
 				}
 			}()
-			for v := new(Verifier); v.calls < selfTestCalls && verdicts(v, s.honest())[0]; {
+			for v := new(Verifier); v.calls < selfTestCalls && verdicts(v, slices.Repeat([]Claim{s.honest()}, leastWithAVX2)...)[0]; {
 			}
 		}()
 	}
