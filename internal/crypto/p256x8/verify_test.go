@@ -24,7 +24,9 @@ var cases = flag.Int("cases", 2000, "how many signatures TestVerdictsMatchTheLib
 
 func TestTheSameWithoutTheVectorUnit(t *testing.T) { portable.Run(t, "Wycheproof|Fuzz|TheSame") }
 
-func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation|Flipped") }
+func TestTheSameWithAVX2(t *testing.T) {
+	portable.RunWithAVX2(t, "Wycheproof|Extremes|Equation|Flipped")
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
