@@ -21,7 +21,10 @@ which passes each frame through three goroutines. **So refusing before the body 
 
 ## Measured
 
-These are single runs on a quiet machine of 32 cores without IFMA. A program that follows the new advice sent 100,000 a second, for 23 µs a payment at the validators, where streams cost 18.5 to 21.
+One gateway on one crowded core, with 4,000 calls of `Submit` a second on one connection, took 133 and 137 µs a call with the standard server, and 93, 93 and 81 with ours. About a sixth of that is the payment.
+**That misses the aim of 40,** and has not been measured on a quiet core. The profile is flat: reading the socket is 11%, Connect 18%, parsing headers 18%, and growing each call's stack 7%.
+
+The rest are single runs on a quiet machine of 32 cores without IFMA. A program that follows the new advice sent 100,000 a second, for 23 µs a payment at the validators, where streams cost 18.5 to 21.
 As two sites were lost its p99 was 1.6 s, and 395 of 1,200,000 payments took just over two seconds.
 
 Five programs that follow the old advice, with Go's default of a new connection for every call that finds the others full, sent 15,000 a second. f88cf4e6 settled 1,200 to 4,100 a second.
