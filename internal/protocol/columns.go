@@ -225,6 +225,7 @@ func (r *Run) code(c *wire.Codec) {
 	if wire.UpTo(c, &shares, MaxBatchAttempts+1-r.From); c.Reading() {
 		r.To = r.From + shares
 	}
+	c.Require(shares > 0)
 	c.Bools(&r.Keep)
 	wire.Number(c, &r.Number)
 }

@@ -166,6 +166,7 @@ func FuzzWork(f *testing.F) {
 func TestColumnsRefuseWhatRowsCouldNotSay(t *testing.T) {
 	for name, orders := range map[string]Orders{
 		"a run past the last share":  {Resolves: []Resolve{{Runs: []Run{{From: MaxBatchAttempts, To: MaxBatchAttempts + 2}}}}},
+		"a run of no shares":         {Resolves: []Resolve{{Runs: []Run{{From: 1, To: 1}}}}},
 		"a run that goes backwards":  {Resolves: []Resolve{{Runs: []Run{{From: 2, To: 1}}}}},
 		"too many shares in all":     {Resolves: []Resolve{{Runs: []Run{{To: MaxBatchAttempts}, {To: 1}}}}},
 		"a share of too many hashes": {Prepares: []Prepare{NewPrepare(BatchID{}, []Share{{Inputs: make([]Hash, MaxHashes+1)}})}},
