@@ -104,6 +104,38 @@ func TestAnOutcomeThatIsPrunedBeforeItsSearchIsNotCalledMissing(t *testing.T) {
 	}
 }
 
+// A reader keeps a volume's index, and its last block, from one search to the next. On a slow archive that is seconds.
+func TestAFlippedBitInWhatAReaderKeepsChangesNoAnswer(t *testing.T) {
+	dir := world.NewDisk(1).FS()
+	s := openWith(t, dir, storage.Checkpoint{}, Options{BucketSeconds: 1, VolumeBuckets: 4})
+	for n := range uint64(4) {
+		s.Put(protocol.Ref{Tag: random(n), Expiry: int64(n)}, protocol.InputAbsent)
+	}
+	for s.SealBefore(10); !s.InVolume(protocol.Ref{}); {
+		finish(t, dir, s.Save())
+	}
+	sought := &name{tag: random(3)}
+	for what, flip := range map[string]func(*sealedReader) func(*name) (protocol.Answer, error){
+		"the index": func(r *sealedReader) func(*name) (protocol.Answer, error) {
+			r.spans[3].bucket ^= 4
+			return r.searchIn(s.sealed[0], 3)
+		},
+		"the block": func(r *sealedReader) func(*name) (protocol.Answer, error) {
+			search := r.searchIn(s.sealed[0], 3)
+			search(sought)
+			r.buffer[entryBytes] ^= 1
+			return search
+		},
+	} {
+		r := &sealedReader{dir: dir}
+		r.open(s.sealed[0])
+		if answer, err := flip(r)(sought); answer != protocol.InputAbsent && !errors.Is(err, ErrChanged) {
+			t.Errorf("after a flip in %s, a rejected payment has answer %d, %v", what, answer, err)
+		}
+		r.close()
+	}
+}
+
 // BenchmarkReconcile asks about payments at random, in buckets of a second at the peak.
 func BenchmarkReconcile(b *testing.B) {
 	const buckets, inEach, inJob = 8, 170_000, 1024
