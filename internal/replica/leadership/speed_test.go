@@ -69,6 +69,26 @@ func TestAFollowerThatBecomesSlowAsItsLeaderVanishesLetsTheOthersStandFirst(t *t
 	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
 }
 
+// A coordinator's follower has a tenth of its leader's work.
+func TestASlowFollowerLetsTheOthersStandFirstHoweverLittleItHasToDo(t *testing.T) {
+	for speed, turn := range map[float64]time.Duration{50: 4, 80: 1} {
+		s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+		s.says[0], s.view.Load = nil, env.Load{Speed: speed, Busy: 0.05}
+		requireAbout(t, "it stood", s.until(time.Minute, Stand), turn*electionTimeout)
+	}
+}
+
+func TestAFollowerWatchesForStopsOnceItsLeaderFallsSilent(t *testing.T) {
+	s := newSpeedRig(1, [...]int{100, 0, 100, 100, 100})
+	s.says[0] = nil
+	s.pass(suspectAfter)
+	if _, due := s.Step(s.fitness); due > s.view.Now+watchInterval {
+		t.Errorf("it sleeps for %v", due-s.view.Now)
+	}
+	s.view.Load.Stopped = 0.5
+	requireAbout(t, "it stood", suspectAfter+s.until(time.Minute, Stand), 4*electionTimeout)
+}
+
 func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
 	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
 	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
@@ -77,6 +97,18 @@ func TestAReplicaThatWasSlowAsTheLeaderGoesOnTellingThatSpeed(t *testing.T) {
 	if s.until(demotionTime-time.Second, HandOver); s.view.Own.Speed != 50 {
 		t.Errorf("it already tells a speed of %d", s.view.Own.Speed)
 	}
+	if s.until(steadyTime, HandOver); s.view.Own.Speed < 90 {
+		t.Errorf("it still tells a speed of %d", s.view.Own.Speed)
+	}
+}
+
+func TestAReplicaThatStayedSlowAsAFollowerTellsItsTrueSpeedOnceItIsWell(t *testing.T) {
+	s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
+	s.view.Load = env.Load{Speed: 50, Busy: 0.5}
+	s.until(time.Minute, HandOver)
+	s.view.Own.Leads = false
+	s.until(5*time.Second, HandOver)
+	s.view.Load.Speed = 100
 	if s.until(steadyTime, HandOver); s.view.Own.Speed < 90 {
 		t.Errorf("it still tells a speed of %d", s.view.Own.Speed)
 	}
