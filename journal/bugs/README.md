@@ -617,3 +617,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4101](4101-four-seeds-of-five-thousand.md) | Four seeds of 5,000 fail since the new control | open |
 | [4400](4400-the-lead-returns-to-a-black-hole.md) | The lead returns to a site that loses large packets | partly mended |
 | [4500](4500-limits-of-many-providers.md) | What many providers, plain calls and festivals still meet | open |
+| [5100](5100-orders-larger-than-they-count.md) | One frame of orders stops a shard's leader | mended |
+| [5101](5101-reader-trusts-what-it-kept.md) | One flipped bit in a reader of sealed outcomes gives a wrong answer | mended |
