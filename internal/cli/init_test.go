@@ -80,7 +80,7 @@ func TestInitWritesEachHostABundleWithOnlyItsOwnNodes(t *testing.T) {
 
 func TestInitChoosesALayoutForARate(t *testing.T) {
 	t.Chdir(t.TempDir())
-	line := "init --dir c --trial-issuer-keys 2 --coins 800000000 --host-cores 8 --host-memory-gib 32 --coordinators 4"
+	line := "init --dir c --trial-issuer-keys 2 --coins 800000000 --host-cores 8 --host-memory-gib 32 --coordinators 4 --shard-memory-gib 8"
 	for _, site := range "abcde" {
 		line += strings.ReplaceAll(" --site ?=?1,?2,?3", "?", string(site))
 	}
@@ -100,13 +100,31 @@ func TestInitChoosesALayoutForARate(t *testing.T) {
 	}
 }
 
+func TestInitChoosesLargeShardsWhereEachHasAHost(t *testing.T) {
+	t.Chdir(t.TempDir())
+	line := "init --dir c --trial-issuer-keys 2 --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32"
+	for _, site := range "abcde" {
+		line += strings.ReplaceAll(" --site ?=?1,?2,?3", "?", string(site))
+	}
+	if err := execute(t.Context(), "", io.Discard, strings.Fields(line)...); err != nil {
+		t.Fatal(err)
+	}
+	c, err := cluster.Load("c/" + cluster.FileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := c.Layout(); got.Coordinators != 2 || got.Shards != 3 || c.Tunables.ShardMemoryLimitBytes != 16<<30 {
+		t.Errorf("the layout is %+v, with %d bytes for a shard", got, c.Tunables.ShardMemoryLimitBytes)
+	}
+}
+
 func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 	t.Chdir(t.TempDir())
 	line := "init --dir c --trial-issuer-keys 2 --site-mbit 600"
 	for _, site := range "abcde" {
 		line += strings.ReplaceAll(" --site ?=?1,?2,?3", "?", string(site))
 	}
-	const sized = " --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32 --host-ifma"
+	const sized = " --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32 --host-ifma --shard-memory-gib 8"
 	for more, complaint := range map[string]string{
 		"":                            "give --rate too",
 		sized + " --leaders gathered": "need 1322 Mbit/s from a site with gathered leaders, or 506 with spread ones, and a site can send 600",
