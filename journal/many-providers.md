@@ -33,3 +33,12 @@ On two crowded cores, 100 clients that each sent one payment a second cost the v
 **The bound at the peak has not been shown.** On one machine of 32 cores at 170,000 a second, five clients cost the servers 62 µs a payment. With 200 clients, f88cf4e6 settled half, and its generator took 20 cores.
 With 3,000, 836acd12 did not end in 130 s, and kept 26 cores busy. We suspect the generator: each client syncs its own journal twice for a payment that travels alone, and its state every second, all on one disk.
 That machine also allowed a process 20,000 descriptors, and a client needs six.
+
+**Two later runs of 8424c3df failed too, and show that the generator is not the only cause.** Their host was noisy, and five clients at 130,000 a second had a median of 1.2 s there.
+
+- 2,700 clients with no journals offered those 130,000: five sent half, 100 sent 350 each, and the rest 12 each. Under 10,000 a second settled. The servers had 14 cores and used 11.8, the validators about 9 of them.
+  Two fifths of a validator's time went to writing responses, and a sixth to its workers, which have the lower priority and were refusing payments.
+- 2,000 clients with their defaults, at 15,000 a second and with two sites lost, did not end in a minute, and kept 20 cores busy. We have no profile of that.
+
+We infer a loop. Once payments are late, every quiet stream that has one gets four heartbeats a second, each refusal is a write, and the hundred busy clients' 1,700 streams get twelve. Those writes starve the workers.
+What to try next: a bound on the share of a validator's time that responses may take, quiet spare streams for all but the largest clients, and a profile of the generator.

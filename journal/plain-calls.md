@@ -29,3 +29,12 @@ As two sites were lost its p99 was 1.6 s, and 395 of 1,200,000 payments took jus
 
 Five programs that follow the old advice, with Go's default of a new connection for every call that finds the others full, sent 15,000 a second. f88cf4e6 settled 1,200 to 4,100 a second.
 Against 836acd12 the programs ran out of descriptors. **So the pace of refusals protects the validator, and does not save such a program from itself.**
+
+Two later runs of 8424c3df, on a noisy host, bounded those programs' connections, and paused the coordinator's leader for a second.
+
+| servers' cores | offered a second | settled |
+|---|---|---|
+| 8 | 10,000 by such programs | all, with a longest wait of 1.7 s and a median of 236 ms afterwards. A payment's two calls or more cost the validators 188 µs. |
+| 4 | 12,000 by such programs, and 5,000 by Go clients | 4,600 before the pause, and 160 after it |
+
+**So such programs can still bring down a cluster that is short of cores,** and the Go clients with it. The calls that are let in are not paced, and they run ahead of the workers. Next, bound the share of time that all calls take, and not only the refused ones.
