@@ -27,3 +27,7 @@ Machines were about 70% idle, and leaders sent 200 Mbit/s on links that carry 1,
 So a slow quorum shrinks a window, where the same rate needs a larger one.
 
 Nine generators ran at most 1.1 s late, and one 9 s.
+
+## The second question
+
+The simulator now shows that spiral, and [a cure](bugs/README.md), but it has passed before where machines failed. Do the sites return without a collapse, and does an overload's backlog drain without elections?
