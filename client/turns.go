@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -30,8 +32,10 @@ func (c *Client) Advance(ctx context.Context, advance []byte) (TurnAnswer, error
 		answer.Verdict = storeturn.Verdict(m.Verdict)
 		return []TurnAnswer{answer}, nil
 	})
-	if err != nil {
+	if errors.Is(err, ErrClosed) {
 		return TurnAnswer{}, err
+	} else if err != nil {
+		return TurnAnswer{}, fmt.Errorf("%w: %w", storeturn.ErrUnanswered, err)
 	}
 	return answers[0], nil
 }

@@ -22,12 +22,12 @@ const (
 	spellingTable = 'e' // a name in its normal form → an owner's name that is not
 	callerTable   = 'z' // name → callerRow
 	deviceTable   = 'x' // a device's address, as text → deviceRow
-	fenceTable    = 'f' // → fenceRow
+	fenceTable    = 'f' // → fenceRow, and turnKey → turnRow
 	heardTable    = 'H' // → heard
 
-	unmarkedTable   = 'U' // → true, from a sale until the store saves the number of its next mark
+	// Release 1952eb96 had a table 'U', whose rows are ignored.
 	openSaleTable   = 'W' // payment id, index → its receipt, from a sale's commit until a call is about to report it
-	unreportedTable = 'R' // a coin → true, if a call with no key has saved its sale, and has given up waiting for the mark
+	unreportedTable = 'R' // a coin → true, if a call with no key has saved its sale, and has given up waiting for its turn
 	ownerTable      = 'o' // → owner
 	balanceTable    = 'b' // → totals
 	// A coin enters coinTable once and stays. It is also in spendableTable, or in

@@ -71,16 +71,20 @@ func (s *Store) Grant(c Caller) (token string, _ error) {
 	return token, nil
 }
 
-// Revoke removes a caller. Its next call is refused. Old copies of the store learn of it from the store's next mark.
+// Revoke removes a caller. Its next call is refused. Old copies of the store learn of it from the store's next turn.
 func (s *Store) Revoke(name string) error {
+	defer s.fence.owed.Store(true)
 	return s.db.Update(func(tx *kv.Tx) error {
 		var revoked callerRow
 		if !load(tx, callerKeyOf(name), &revoked) {
 			return notFound(fmt.Errorf("there is no caller %q: see kestrel wallet callers", name))
 		}
-		if s.removeCaller(tx, name); s.fenced {
-			s.fence.change(tx, func(row *fenceRow) { row.Revoked = append(row.Revoked, revoked.TokenHash) })
-		}
+		s.removeCaller(tx, name)
+		s.fence.change(tx, func(row *fenceRow) {
+			if row.RevokedTokens = row.RevokedTokens.With([sha256.Size]byte(revoked.TokenHash)); !row.NoMarks {
+				row.Revoked = append(row.Revoked, revoked.TokenHash)
+			}
+		})
 		return nil
 	})
 }

@@ -79,7 +79,7 @@ func (w *Wallet) resumeOrCancel(ctx context.Context, c Cluster, ref money.Ref) (
 	} else if cancelled {
 		return w.Cancel(ctx, c, ref.ID(w.store.genesis.Network))
 	}
-	return w.sendBy(ctx, c, savedAs(ref), w.finishUnasked)
+	return w.resume(ctx, c, ref)
 }
 
 // handOn keeps the coins of a payment that has ended unconfirmed in the balance, as reserved, while its cancellation is pending.

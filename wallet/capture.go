@@ -78,7 +78,7 @@ func (w *Wallet) spendReserved(ctx context.Context, c Cluster, t Token, draft sp
 	p, refusal := draft(c.Info(), false)
 	if reclaims := p.Consents[0].Clause != 0; reclaims || doubted || refusal != nil || taken.Token != t.String() {
 		if _, absent, unclear = lookUp(ctx, c, t.receipt.Coin); len(absent) > 0 { // a later copy of this wallet may have spent it
-			unclear = w.store.lookFirst(ctx, c)
+			unclear = w.store.look(ctx, c)
 		}
 		p, refusal = draft(c.Info(), len(absent) > 0)
 	}

@@ -68,7 +68,7 @@ func MoveToDatabase(ctx context.Context, path, passphrase string, d Database) er
 }
 
 // RefillDatabase is for a store whose database is lost, or has gone back. It begins the log again from the file, in a database that has none.
-// The file must be the latest, and no other may go on with the old database. Only marks show either slip.
+// The file must be the latest, and no other may go on with the old database. The store's turn shows either slip, and makes it stale.
 func RefillDatabase(ctx context.Context, path, passphrase string, d Database) error {
 	db, _, err := openFile(path, passphrase)
 	if err != nil {

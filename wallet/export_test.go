@@ -2,9 +2,12 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/api/walletapi"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // SetNonces replaces the source of payments' nonces, until a test ends.
@@ -34,8 +37,25 @@ func (w *Wallet) ForgetDigest(r Receipt) error {
 // SendNoMarks is for a test whose cluster must be called from one goroutine.
 func (s *Store) SendNoMarks() { s.fenced = false }
 
-// ForgetMarks makes a store one that an earlier release wrote.
+// AsOf1952eb96 makes a store that has taken no turn one that that release has just made.
+func (s *Store) AsOf1952eb96() error {
+	return s.db.Update(func(tx *kv.Tx) error {
+		save(tx, []byte{genesisTable}, s.genesis)
+		s.fence.change(tx, func(row *fenceRow) { row.marksRow = marksRow{Made: time.Now().Unix(), Uptime: hostUptime()} })
+		return nil
+	})
+}
+
+// ForgetMarks makes a store that has taken no turn one that 1bac1a95 wrote.
 func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) { *row = fenceRow{} }) }
+
+// LeaveMarks does what 1952eb96 did after a sale.
+func (s *Store) LeaveMarks(ctx context.Context, c Cluster) error {
+	return errors.Join(s.lookForMarks(ctx, c), s.leaveLastMarks(ctx, c))
+}
+
+// LookAsOf1952eb96 makes a store stale if that release would find a later copy's marks.
+func (s *Store) LookAsOf1952eb96(ctx context.Context, c Cluster) error { return s.lookForMarks(ctx, c) }
 
 // MakeInAnotherBoot makes a store one that was made under a clock that was so fast, before its host last started.
 func (s *Store) MakeInAnotherBoot(fastSeconds int64) error {

@@ -82,6 +82,10 @@ func (ledgerAway) Submit(context.Context, []byte) (client.Result, error) {
 	return client.Result{}, errLost
 }
 
+func (ledgerAway) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	return client.TurnAnswer{}, errLost
+}
+
 func (ledgerAway) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, errLost
 }
@@ -151,6 +155,11 @@ type ledgerAfar struct{ *ledger }
 func (l ledgerAfar) Submit(ctx context.Context, raw []byte) (client.Result, error) {
 	time.Sleep(200 * time.Millisecond)
 	return l.ledger.Submit(ctx, raw)
+}
+
+func (l ledgerAfar) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	time.Sleep(100 * time.Millisecond) // one round of one shard
+	return l.ledger.Advance(ctx, raw)
 }
 
 func TestCallsThatWaitTogetherShareAMark(t *testing.T) {

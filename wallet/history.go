@@ -62,7 +62,7 @@ func (w *Wallet) doubtRejection(p Payment, err error) error {
 
 // doubtAbsence is for a call that may be a repeat, and has not found the sale, the payment or the owner that it names. since is when the first call can have been, or zero.
 func (w *Wallet) doubtAbsence(ctx context.Context, c Cluster, absence error, since time.Time) error {
-	unasked := w.store.lookFirst(ctx, c)
+	unasked := w.store.look(ctx, c)
 	doubted, unread := read(w, func(a account) bool { return a.savedHistory(c.Info()).mayLackSince(since.Unix()) })
 	if doubted {
 		return fmt.Errorf("%v, but %w", absence, errLostHistory)

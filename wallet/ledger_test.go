@@ -6,10 +6,12 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/provider/turn/turntest"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -29,16 +31,18 @@ type ledger struct {
 	mu       sync.Mutex // guards the two maps, and excuse
 	unspent  map[money.Coin]bool
 	outcomes map[money.Ref]api.Reason
+	turns    *turntest.Turns
+	taken    atomic.Int64 // turns
 	elapsed  time.Duration
 	pruned   bool
 	// excuse, if set, is the answer to the next question about outcomes.
 	excuse api.Reason
-	// before and after, if set, run around each settlement. An error is returned to the wallet.
+	// before and after, if set, run around each settlement, and each new turn. An error is returned to the wallet.
 	before, after func() error
 }
 
 func newLedger() *ledger {
-	return &ledger{unspent: map[money.Coin]bool{money.GenesisAuthority(network, issuer): true}, outcomes: map[money.Ref]api.Reason{}}
+	return &ledger{turns: new(turntest.Turns), unspent: map[money.Coin]bool{money.GenesisAuthority(network, issuer): true}, outcomes: map[money.Ref]api.Reason{}}
 }
 
 func (l *ledger) Info() client.Info {
@@ -70,6 +74,20 @@ func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
 		return client.Result{}, err
 	}
 	return client.Result{Reason: reason}, nil
+}
+
+func (l *ledger) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if l.turns.IsLook(raw) {
+		return l.turns.Advance(ctx, raw)
+	} else if err := run(l.before); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	l.taken.Add(1)
+	answer, err := l.turns.Advance(ctx, raw)
+	if err := cmp.Or(err, run(l.after)); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	return answer, nil
 }
 
 func run(hook func() error) error {

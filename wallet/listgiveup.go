@@ -53,7 +53,9 @@ func (w *Wallet) giveUpByKey(ctx context.Context, c Cluster, options []PayOption
 	if err != nil {
 		return err
 	}
-	if w.markChange(ctx, c)(); pending { // without the mark, a copy from before would pay the rest
+	if err := w.takeTurnSoon(ctx, c); err != nil { // or another copy could pay the rest
+		return maybePaid(err)
+	} else if pending {
 		return fmt.Errorf("the list begins no more payments, but holds up others until its last has an outcome, so resume the wallet's payments and give it up again (%w)", ErrPending)
 	}
 	return nil

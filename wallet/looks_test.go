@@ -36,6 +36,13 @@ func (l ledgerStalled) wait(ctx context.Context, more time.Duration) error {
 	}
 }
 
+func (l ledgerStalled) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if err := l.wait(ctx, 50*time.Millisecond); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	return l.ledger.Advance(ctx, raw)
+}
+
 func (l ledgerStalled) Submit(ctx context.Context, raw []byte) (client.Result, error) {
 	if err := l.wait(ctx, 0); err != nil {
 		return client.Result{}, err
@@ -176,6 +183,16 @@ func (l ledgerPausing) Outcomes(ctx context.Context, refs ...money.Ref) ([]clien
 		return nil, err
 	}
 	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func (l ledgerPausing) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if time.Now().Equal(l.at) {
+		defer time.Sleep(l.length)
+	}
+	if err := ctx.Err(); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	return l.ledger.Advance(ctx, raw)
 }
 
 func TestACopyThatIsPausedInALookPaysNoKeyAgain(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A mark is a payment of a coin that never existed. The cluster rejects it, and remembers that, so a store can leave a fact
-// there that outlasts its machine. It follows from the recovery phrase, a name and an expiry, so only copies of the store
+// A mark is a payment of a coin that never existed. The cluster rejects it, and remembers that, so a store of 1952eb96 could leave a fact
+// there that outlasts its machine (see lastmarks.go). It follows from the recovery phrase, a name and an expiry, so only copies of the store
 // can make it or ask about it. Copies of other releases must find it too, so none of its bytes may change.
 //
 // Each mark is sent as two twins, which have different coordinators unless the cluster has only one, and often different shards.
@@ -25,7 +25,7 @@ type marks struct {
 	info     client.Info
 	seed     seed
 	key      money.PrivateKey
-	lastLine int64 // see [fence]
+	lastLine int64 // see [marksSeen]
 	sparing  bool  // one twin's answers are enough
 }
 
@@ -123,8 +123,6 @@ func answered(results []client.Result, err error) ([]api.Reason, error) {
 	return mapAll(results, func(r client.Result) api.Reason { return r.Reason }), nil
 }
 
-var errUnchecked = errors.New("the cluster has yet to say whether this wallet is an old copy: try again")
-
 // forBothTwins runs do for each, side by side. Once one has succeeded it waits little for the other, whose coordinator may be away.
 func forBothTwins(ctx context.Context, do func(context.Context, twin) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,7 +132,7 @@ func forBothTwins(ctx context.Context, do func(context.Context, twin) error) err
 	for t := range twin(twins) {
 		both.Go(func() {
 			if errs[t] = do(ctx, t); errs[t] == nil {
-				time.AfterFunc(quickPatience, cancel)
+				time.AfterFunc(time.Second, cancel)
 			}
 		})
 	}
@@ -142,13 +140,13 @@ func forBothTwins(ctx context.Context, do func(context.Context, twin) error) err
 	return cmp.Or(errs[:]...)
 }
 
-// leave sends a twin of some marks, in order, and succeeds once the cluster has them. If it is thorough, two sites must say so.
-func (m marks) leave(ctx context.Context, t twin, thorough bool, all ...markName) error {
+// leave sends a twin of some marks, in order, and succeeds once two sites say that the cluster has them.
+func (m marks) leave(ctx context.Context, t twin, all ...markName) error {
 	for _, name := range all {
 		p, ref := m.payment(name, t)
 		p.Sign(m.key)
 		result, err := submitKept(ctx, m.cluster, p.Encode())
-		if err == nil && thorough {
+		if err == nil {
 			result, err = askOutcome(ctx, m.cluster, ref, errors.New("no two sites say that the cluster has the wallet's mark"))
 		}
 		if err != nil {
@@ -197,7 +195,6 @@ type sighting struct {
 	expiries []int64   // at which there are marks
 	next     markPlace // the first that can still be sent, or that was not asked about
 	isLast   bool      // the stretch reaches the latest expiry that a mark can have
-	asked    time.Time // before the first question went out
 }
 
 // search looks for numbered marks, from one place on.
@@ -207,7 +204,7 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 		asked = append(asked, markPlace{Expiry: expiry})
 	}
 	m.sparing = from.Expiry < latest-2*marksPerQuestion*m.step() // or a look after idle weeks would take twice as long
-	seen := sighting{next: from, isLast: len(asked) < marksPerQuestion, asked: time.Now()}
+	seen := sighting{next: from, isLast: len(asked) < marksPerQuestion}
 	reasons, err := m.ask(ctx, mapAll(asked, numbered)...)
 	for i, reason := range reasons {
 		if isMarked(reason) {
@@ -237,7 +234,7 @@ func (m marks) search(ctx context.Context, from markPlace) (sighting, error) {
 // trailSeconds is how far the cluster's agreed time may follow the clocks.
 const trailSeconds = 10
 
-var errMistimed = errors.New("the wallet's mark must wait, since this host's clock is far from the cluster's")
+var errMistimed = passing(errors.New("the wallet's first turn must wait, since this host's clock is far from the cluster's"))
 
 // hasPassed asks whether the cluster's time is past some time, by way of a payment that was never sent.
 func (m marks) hasPassed(ctx context.Context, unix int64) (bool, error) {
@@ -252,35 +249,4 @@ func (m marks) checkNotEarly(ctx context.Context, expiry int64) error {
 		return errMistimed
 	}
 	return err
-}
-
-// clockError returns how far the cluster's time is ahead of the client's idea of it, to a quarter of a step. It is 0 if that idea is near enough.
-func (m marks) clockError(ctx context.Context) (time.Duration, error) {
-	const most = 1 << 31 // seconds
-	var err error
-	exceeds := func(seconds int64) (passed bool) {
-		if err == nil {
-			passed, err = m.hasPassed(ctx, max(clusterTime(m.info).Unix()+seconds, 1))
-		}
-		return passed
-	}
-	near := m.step()/2 + trailSeconds
-	low, high := -near, near
-	for high < most && exceeds(high) {
-		low, high = high, 2*high
-	}
-	for low < 0 && low > -most && !exceeds(low) {
-		low, high = 2*low, low
-	}
-	if low == -near && high == near {
-		return 0, err
-	}
-	for high-low > max(m.step()/4, 1) {
-		if middle := (low + high) / 2; exceeds(middle) {
-			low = middle
-		} else {
-			high = middle
-		}
-	}
-	return time.Duration(high) * time.Second, err
 }

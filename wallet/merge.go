@@ -105,7 +105,7 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 		wake()
 		s.verifyOften(ctx, complain)
 	})
-	background.Go(func() { s.keepMarking(ctx, c, complain) })
+	background.Go(func() { s.keepFence(ctx, c, complain) })
 	background.Go(func() { s.db.KeepSnapshots(ctx, complain) })
 	var working sync.Map // the owners' names
 	var workers errgroup.Group

@@ -149,6 +149,8 @@ type keyUse struct {
 	Ref   money.Ref `json:"ref,omitzero"` // for an order, that of its first copy
 	// Order is the unsigned order, if it was prepared under the key.
 	Order *orderFile `json:"order,omitempty"`
+	// Unshown is when that was, in Unix seconds, until a turn has been won after it.
+	Unshown int64 `json:"unshown,omitempty"`
 	// Began is when a list was begun, in Unix seconds. Number counts the account's lists from 1, and is 0 in a row of an earlier release.
 	Began  int64  `json:"began,omitempty"`
 	Number uint64 `json:"number,omitempty"`
@@ -233,12 +235,12 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		badPayee = w.checkPayable(t.To) // outside the transaction, for which the owner's other calls wait
 		o.payees = []Payee{{t.To, t.Amount, cmp.Or(t.Request, t.Reference, t.Sale)}}
 	}
-	var repeated bool
-	knownUnpaid := key.Name == "" && d == nil
-	if !knownUnpaid {
-		if err := w.lookBeforePaying(ctx, c, func(a account) bool { return a.mayPayAfresh(key, d) }); err != nil {
-			return Payment{}, maybePaid(err)
-		}
+	var repeated, seemsUnpaid bool
+	named := key.Name != "" || d != nil
+	if err := w.lookBeforePaying(ctx, c, func(a account) bool { return a.mayPayAfresh(key, d) }); err != nil && named {
+		return Payment{}, maybePaid(err)
+	} else if err != nil {
+		return Payment{}, err
 	}
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
 		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {
@@ -250,7 +252,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		if err := a.mayPay(); err != nil {
 			return saved{}, err
 		}
-		knownUnpaid = knownUnpaid || w.store.isAnswered()
+		seemsUnpaid = true
 		if err = a.checkKeyIsNew(c.Info(), key, o.keyMade); err == nil && d != nil {
 			err = d.checkUnpaid(a, c) // neither vouches for the other: a request that is made again has a new date
 		}
@@ -273,11 +275,14 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		return s, nil
 	})
 	p.Repeated = repeated && p.Inputs != nil
-	if key.Name != "" || d != nil {
+	switch {
+	case !named:
+	case repeated || !seemsUnpaid:
+		err = maybePaid(w.doubtRejection(p, err))
+	case p.Inputs == nil:
+		err = w.doubtRefusal(ctx, c, err)
+	default:
 		err = w.doubtRejection(p, err)
-	}
-	if repeated || !knownUnpaid {
-		err = maybePaid(err)
 	}
 	return p, w.noteDoubted(c, key, err)
 }

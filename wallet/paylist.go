@@ -276,13 +276,15 @@ func (w *Wallet) PayList(ctx context.Context, c Cluster, payees []Payee, options
 	})
 	if err == errDryRun {
 		return results, w.dateIfDoubted(c, run.ended)
-	} else if err != nil && (!run.knownNew || !w.store.isAnswered() || errors.Is(err, errStopped)) {
+	} else if err != nil && (!run.knownNew || errors.Is(err, errStopped)) {
 		return results, w.noteDoubted(c, key, maybePaid(err))
 	} else if err != nil {
-		return nil, err
+		return nil, w.noteDoubted(c, key, w.doubtRefusal(ctx, c, err))
 	}
-	if o.giveUp { // or a copy from before would pay the rest
-		w.markChange(ctx, c)()
+	if o.giveUp { // or another copy could pay the rest
+		if err := w.takeTurnSoon(ctx, c); err != nil {
+			return nil, maybePaid(err)
+		}
 	}
 	if err = w.payBatches(ctx, c, run.open, results); run.doubted {
 		err = mark(err, ErrMaybePaid)

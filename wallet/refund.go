@@ -63,7 +63,7 @@ func (w *Wallet) checkRefund(ctx context.Context, c Cluster, d refundable, t ter
 // checkNotLost fails if a restore has lost a payment that the wallet has received, or if the cluster cannot say.
 // Outcomes are not pruned after a restore until every wallet has rechecked, so one that is too old to say stands.
 func (w *Wallet) checkNotLost(ctx context.Context, c Cluster, id money.ID, ref money.Ref) error {
-	asking, cancel := briefly(ctx, thoroughPatience)
+	asking, cancel := briefly(ctx, lookPatience)
 	defer cancel()
 	reasons, err := clearOutcomes(asking, c, []money.Ref{ref})
 	if err != nil || reasons[0] != api.Reason_REASON_LOST_IN_RESTORE {

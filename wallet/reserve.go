@@ -88,7 +88,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		fate, err = clearOutcomes(ctx, c, []money.Ref{t.receipt.Ref})
 	}
 	if err == nil {
-		err = w.store.lookFirst(ctx, c)
+		err = w.store.lookBeforeSelling(ctx, c)
 	}
 	if err != nil {
 		return false, err
@@ -120,7 +120,7 @@ func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil 
 		save(a.tx, a.key(tokenTable, coinName(coin)), row)
 		a.useKey(key, money.Ref{}, nil)
 		w.openSale(a, t.receipt)
-		if w.oweMark(a); unreported {
+		if unreported {
 			a.tx.Set(a.unreportedKey(coin), nil)
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -138,6 +139,13 @@ func (l ledgerReturning) Submit(ctx context.Context, raw []byte) (client.Result,
 	}
 }
 
+func (l ledgerReturning) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if !l.turns.IsLook(raw) && !sleep.For(ctx, time.Until(l.at)) {
+		return client.TurnAnswer{}, ctx.Err()
+	}
+	return l.ledger.Advance(ctx, raw)
+}
+
 func TestWhatWaitsOutAnOutageHasItsMark(t *testing.T) {
 	for _, sells := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -175,6 +183,11 @@ type ledgerSlowToTell struct{ *ledger }
 func (l ledgerSlowToTell) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
 	time.Sleep(100 * time.Millisecond)
 	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func (l ledgerSlowToTell) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	time.Sleep(100 * time.Millisecond)
+	return l.ledger.Advance(ctx, raw)
 }
 
 func TestARunningOldCopyRepeatsNoneOfManyCallsThatComeTogether(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -49,6 +50,14 @@ func (l ledgerSlow) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.R
 	return l.ledger.Outcomes(ctx, refs...)
 }
 
+func (l ledgerSlow) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if err := ctx.Err(); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	defer time.Sleep(6 * time.Second)
+	return l.ledger.Advance(ctx, raw)
+}
+
 // payUnseen pays the wages from a later copy, in such a way that only its marks give an older one away.
 func payUnseen(t *testing.T, l *ledger, later testWallet) {
 	coins := maps.Clone(l.unspent)
@@ -83,6 +92,19 @@ func (l ledgerLate) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.R
 		}
 	}
 	return l.ledger.Outcomes(ctx, refs...)
+}
+
+func (l ledgerLate) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if err := ctx.Err(); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	for _, at := range l.readAt {
+		if wait := time.Until(at); wait > 0 {
+			defer time.Sleep(wait)
+			break
+		}
+	}
+	return l.ledger.Advance(ctx, raw)
 }
 
 // A look asks again after 6 s, and ends after 19 s. A later copy pays after 7 s.
@@ -148,6 +170,13 @@ func (l ledgerFar) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Re
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (l ledgerFar) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if !sleep.For(ctx, l.delay) {
+		return client.TurnAnswer{}, ctx.Err()
+	}
+	return l.ledger.Advance(ctx, raw)
 }
 
 // A ledgerAllFar takes as long over every payment too.

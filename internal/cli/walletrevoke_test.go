@@ -24,6 +24,10 @@ func (clusterAway) Info() client.Info {
 	return client.Info{Network: money.Network{1}, AdmissionWindow: 5 * time.Minute}
 }
 
+func (clusterAway) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	return client.TurnAnswer{}, errNoValidator
+}
+
 func (clusterAway) Submit(context.Context, []byte) (client.Result, error) {
 	return client.Result{}, errNoValidator
 }

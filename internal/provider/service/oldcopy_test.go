@@ -88,6 +88,10 @@ func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, os.ErrDeadlineExceeded
 }
 
+func (gone) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	return client.TurnAnswer{}, os.ErrDeadlineExceeded
+}
+
 // startAfresh serves a store that has a mirror, and has not looked for marks.
 func startAfresh(t *testing.T, c wallet.Cluster) bank {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())

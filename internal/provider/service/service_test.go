@@ -16,6 +16,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/provider/turn/turntest"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -31,6 +32,12 @@ func must[T any](value T, err error) T {
 type obliging struct{}
 
 func (obliging) Info() client.Info { return client.Info{AdmissionWindow: 5 * time.Minute} }
+
+var turns turntest.Turns
+
+func (obliging) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	return turns.Advance(ctx, raw)
+}
 
 // marks has the refs of the wallets' marks, which even this cluster rejects.
 var marks sync.Map

@@ -135,6 +135,9 @@ const (
 	NotInUse
 )
 
+// ErrUnanswered means that the cluster could not be reached, which may soon pass.
+var ErrUnanswered = errors.New("the wallet's turn has no answer")
+
 // An Answer leaves out the present turn's number and tag, so that two sites agree on it even while another copy is busy.
 type Answer struct {
 	Verdict Verdict

@@ -3,63 +3,17 @@ package wallet
 import (
 	"context"
 	"errors"
-	"time"
+	"fmt"
 
-	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/money"
 )
 
-// A sale changes nothing at the cluster but for its mark, so it is reported only once that has arrived. The sale must be
-// saved first, or a copy from between the two would know the mark and lack the sale. So a call that gives up has kept the coin or the
+// A sale is saved first, and reported only once a turn has been won after it. So a call that gives up has kept the coin or the
 // token, and a repeat must be able to report it. A key sees to that. A call that has none leaves a row in unreportedTable, which one repeat takes.
 // A posted receipt's sale is reported by its request, so a post neither leaves that row nor takes it.
 //
-// Until its mark arrives, an older copy can make the same sale. So a sale is open, in openSaleTable, from its own commit until one that follows
-// its mark, and nothing reports it before that. A sale that is still open when the wallet proves to have lost history is doubtful.
-
-var errUnmarked = passing(errors.New("hand nothing over yet, since the cluster does not have the wallet's mark of this sale: try again"))
-
-// markSale is [Wallet.markChange] that fails unless the cluster has a twin of the mark. It gives [ErrStale] if another copy has gone further.
-func (w *Wallet) markSale(ctx context.Context, c Cluster) error {
-	s, f := w.store, w.store.fence
-	if !s.fenced {
-		return nil
-	} else if err := w.view(account.mayPay); err != nil {
-		return err
-	}
-	f.selling.Add(1)
-	defer f.selling.Add(-1)
-	change := f.changes.Add(1)
-	// A thorough mark takes at least two round trips. One that is cut short leaves the next more to do.
-	if 2*time.Duration(f.lookTook.Load()) < thoroughPatience {
-		s.beginMark(ctx, c, change)()
-	} else {
-		f.cluster.Store(new(c))
-	}
-	patience, cancel := briefly(ctx, salePatience)
-	defer cancel()
-	waits := func() bool { return max(f.marked.Load(), f.shown.Load()) < change }
-	for tried := f.tried.Load(); waits(); tried = f.tried.Load() {
-		if err := s.db.Err(); err != nil {
-			return err
-		} else if patience.Err() != nil {
-			return errUnmarked
-		}
-		select {
-		case <-*tried:
-		case <-patience.Done():
-		case f.turn <- struct{}{}:
-			if waits() && s.sendMarksWhileAnswered(ctx, patience, c, markMode{}) != nil && waits() {
-				sleep.For(patience, askAgainInterval) // with the turn, or every sale that waits would try
-			}
-			<-f.turn
-		}
-	}
-	if f.shown.Load() < change { // the look before the mark has found another copy's
-		return ErrStale
-	}
-	return nil
-}
+// Until then, another copy can make the same sale. So a sale is open, in openSaleTable, from its own commit until one that follows
+// its turn, and nothing reports it before that. A sale that is still open when the wallet proves to have lost history is doubtful.
 
 func (a account) openSaleKey(coin money.Coin) []byte { return a.key(openSaleTable, coinName(coin)) }
 
@@ -76,10 +30,10 @@ func (w *Wallet) closeSale(ctx context.Context, c Cluster, r Receipt) error {
 	if open, err := read(w, isOpen); !open {
 		return err
 	}
-	err := w.markSale(ctx, c)
+	err := w.takeTurnSoon(ctx, c)
 	stale := errors.Is(err, ErrStale)
 	if err != nil && !stale {
-		return err
+		return fmt.Errorf("hand nothing over yet: %w", err)
 	}
 	return w.update(func(a account) error {
 		if !isOpen(a) { // another call has closed it, and may have reported it
