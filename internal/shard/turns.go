@@ -138,16 +138,15 @@ func (s *Shard) receiveAdvance(from protocol.Node, m *protocol.Advance) error {
 	return nil
 }
 
-func (e *entry) codeAdvances(c *wire.Codec) {
-	var advances []turn.Advance
-	for i := range e.asked {
-		advances = append(advances, e.asked[i].get().Advance)
-	}
-	codeAdvances(c, &advances)
-}
-
 // codeAdvances leaves them out of an entry that is below their level. Their validators repeat them.
-func codeAdvances(c *wire.Codec, advances *[]turn.Advance) {
+func (e *entry) codeAdvances(c *wire.Codec) {
+	advances := &e.advances
+	if !c.Reading() {
+		advances = new([]turn.Advance)
+	}
+	for i := range e.asked {
+		*advances = append(*advances, e.asked[i].get().Advance)
+	}
 	if c.Since(release.Columns) {
 		wire.Slice(c, advances, protocol.LeastTurnBytes, protocol.CodeAdvance)
 	}
