@@ -30,6 +30,7 @@ type history struct {
 	pending      wallet.Payment
 	request      wallet.Request // someone else's, which it has paid
 	receipts     []wallet.Receipt
+	resetTurns   func(uint64) // as each trial lays the same files again
 }
 
 func newHistory(t testing.TB, withMirror bool) *history {
@@ -54,7 +55,7 @@ func newHistory(t testing.TB, withMirror bool) *history {
 	l.before = nil
 	h.books = must(booksOf(w))
 	check(w.Close())
-	h.files = h.read()
+	h.files, h.resetTurns = h.read(), l.turns.BackUp()
 	return h
 }
 
@@ -128,6 +129,7 @@ func (h harm) apply(sound, older []byte) []byte {
 // nothing new. Whatever refuses must name a remedy, and the file that was not harmed must have everything.
 func (h *history) judge(t *testing.T, target string, harm harm) (noticed bool) {
 	lay := func() {
+		h.resetTurns(0)
 		onAnotherMachine()
 		for path, content := range h.files {
 			if path == target {

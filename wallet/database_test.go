@@ -3,6 +3,7 @@
 package wallet_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,7 +53,7 @@ func TestAStoreInADatabaseKeepsItsChangeAndItsKeysWithoutItsFile(t *testing.T) {
 	wantBalance(t, l, w, 88)
 }
 
-func TestMarksShowADatabaseThatIsPutBackOnceEveryFileIsLost(t *testing.T) {
+func TestADatabaseThatIsPutBackOnceEveryFileIsLostPaysNoKeyAgain(t *testing.T) {
 	l := newLedger()
 	w, phrase, g := movedIn(t, l)
 	backup := g.Backup()
@@ -64,4 +65,16 @@ func TestMarksShowADatabaseThatIsPutBackOnceEveryFileIsLost(t *testing.T) {
 	if _, err := w.Pay(t.Context(), l, stranger, 5, wallet.WithKey("k")); err == nil || must(w.Balance()).Stale != wallet.OldCopy || heldBy(l, stranger) != 5 {
 		t.Errorf("the repeat gave %v, and the payee of 5 has %d", err, heldBy(l, stranger))
 	}
+}
+
+// Neither database knows of the other, so both writers have their leases.
+func TestTwoDatabasesOfOneStoreDoNotBothGoOn(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w, phrase, g := movedIn(t, l)
+	backup := g.Backup()
+	backup.Start()
+	w, twin, sale := open(t, w.path), fromDatabase(t, phrase, backup), l.give(w.Address(), 1, 7)[0]
+	check(errors.Join(w.Check(ctx, l), twin.Check(ctx, l)))
+	must(twin.Receive(ctx, l, sale))
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), wallet.ErrDoubtful)
 }

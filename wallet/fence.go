@@ -106,6 +106,8 @@ func (w *Wallet) takeTurn(ctx context.Context, c Cluster) error {
 	err := w.store.awaitRound(ctx, c, true)
 	if errors.Is(err, ErrStale) {
 		return cmp.Or(w.view(account.mayPay), err)
+	} else if err != nil {
+		w.store.fence.owed.Store(true)
 	}
 	return err
 }
@@ -121,9 +123,7 @@ func (w *Wallet) takeTurnSoon(ctx context.Context, c Cluster) error {
 func (w *Wallet) tryTurn(ctx context.Context, c Cluster) {
 	ctx, cancel := briefly(ctx, lookPatience)
 	defer cancel()
-	if err := w.takeTurn(ctx, c); err != nil && !errors.Is(err, ErrStale) {
-		w.store.fence.owed.Store(true)
-	}
+	w.takeTurn(ctx, c)
 }
 
 // maySend fails for a saved payment that may be an old copy's second try at a key or a debt.
@@ -175,8 +175,12 @@ func (s *Store) hasLooked() bool { return !s.fenced || s.fence.lookedAt.Load() !
 // needsLook reports whether a call that is about to save a payment or a sale should look first. Its turn would
 // be safe without that. But a store that has yet to learn that it is stale, or to take over, could then only leave it in doubt.
 func (s *Store) needsLook() bool {
+	return !s.hasLooked() || s.isTakingOver() || s.fence.noTurns.Load()
+}
+
+func (s *Store) isTakingOver() bool {
 	row := s.fence.row.Load()
-	return s.fenced && (!s.hasLooked() || row.Accepted || row.TakingOver || s.fence.noTurns.Load())
+	return s.fenced && (row.Accepted || row.TakingOver)
 }
 
 func (s *Store) lookBeforeSelling(ctx context.Context, c Cluster) error {
@@ -199,6 +203,15 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 		return err
 	}
 	return nil
+}
+
+// takeOverFirst keeps a payment that is about to be saved from being held, as all are that come before an accepted store has taken over.
+func (s *Store) takeOverFirst(ctx context.Context, c Cluster) {
+	if s.isTakingOver() {
+		ctx, cancel := briefly(ctx, lookPatience)
+		defer cancel()
+		s.look(ctx, c)
+	}
 }
 
 // lookIf is for a call that would take what has no row for unpaid, and has no payment to hold back.
@@ -293,17 +306,21 @@ func (s *Store) finishTakingOver(c Cluster) error {
 	})
 }
 
-// SendOwedMarks takes a turn if the store has any change that an old copy could not yet learn of, such as a [Store.Revoke].
+// SendOwedMarks takes a turn if the store has any change that an old copy could not yet learn of, such as a [Store.Revoke] or a [Wallet.Accept].
 // [Store.Maintain] does so by itself.
 func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
-	if !s.fenced || !s.fence.owed.Load() {
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if s.isTakingOver() {
+		return s.look(ctx, c)
+	} else if !s.fenced || !s.fence.owed.Load() {
 		return nil
 	}
 	w, err := s.Wallet(DefaultOwner) // which is stale whenever any owner is found so
 	if err != nil {
 		return err
 	}
-	if err = w.takeTurnSoon(ctx, c); errors.Is(err, ErrStale) {
+	if err = w.takeTurn(ctx, c); errors.Is(err, ErrStale) {
 		return nil
 	}
 	return err

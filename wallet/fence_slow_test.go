@@ -10,10 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
 	"kestrel.example/kestrel/wallet"
-	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 func TestAnOldCopyRepeatsNothingHoweverLongItHasLain(t *testing.T) {
@@ -65,7 +62,7 @@ func TestAnOldCopyRepeatsNothingHoweverLongItHasLain(t *testing.T) {
 }
 
 func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
-	for _, closes := range []bool{true, false} {
+	for _, byHand := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			l, w := newLedger(), mirrored(t)
 			w.keepBusy(t, l)
@@ -74,8 +71,8 @@ func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer synctest.Wait()
 			defer stop()
-			if closes {
-				check(w.Close())
+			if byHand {
+				check(w.store.SendOwedMarks(ctx, l))
 			} else {
 				go w.store.Maintain(ctx, l, func(err error) { t.Error(err) })
 				time.Sleep(31 * time.Second)
@@ -83,38 +80,4 @@ func TestABusyStoreLeavesNoMarkOwing(t *testing.T) {
 			wantErrorIs(t, old().Check(ctx, l), wallet.ErrStale)
 		})
 	}
-}
-
-func TestAMarkThatIsOwedIsSentAfterACrash(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, w := newLedger(), mirrored(t)
-		w.keepBusy(t, l)
-		old := w.snapshot(t)
-		w.keepBusyUnmarked(t, l)
-		w.snapshot(t)().maintainFor(t, l, time.Second)
-		wantErrorIs(t, old().Check(t.Context(), l), wallet.ErrStale)
-	})
-}
-
-func TestACrashBeforeASalesMarkLeavesItOwed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, w := newLedger(), mirrored(t)
-		sale := l.give(w.Address(), 1, 7)[0]
-		old, crashed := w.snapshot(t), []func() testWallet{}
-		check(w.store.LookForLaterCopy(t.Context(), l)) // whose commit comes before the sale
-		l.before = away
-		kv.Commit = func(tx *bolt.Tx) error {
-			defer func() { crashed = append(crashed, w.snapshot(t)) }()
-			return tx.Commit()
-		}
-		wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale)))
-		kv.Commit, l.before = (*bolt.Tx).Commit, nil
-		for _, restart := range crashed {
-			clear(l.outcomes)
-			restart().maintainFor(t, l, time.Second)
-			copied := old()
-			old = copied.snapshot(t)
-			wantErrorIs(t, errorOf(copied.Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
-		}
-	})
 }

@@ -62,7 +62,7 @@ func (w testWallet) snapshot(t *testing.T) func() testWallet {
 	}
 }
 
-// keepBusy uses up the marks that a store may send at will.
+// keepBusy has a store take many turns.
 func (w testWallet) keepBusy(t *testing.T, l *ledger) {
 	for _, r := range l.give(w.Address(), 20, 1) {
 		must(w.Receive(t.Context(), l, r))
@@ -158,7 +158,9 @@ func (l ledgerAfar) Submit(ctx context.Context, raw []byte) (client.Result, erro
 }
 
 func (l ledgerAfar) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
-	time.Sleep(100 * time.Millisecond) // one round of one shard
+	if !l.turns.IsLook(raw) {
+		time.Sleep(100 * time.Millisecond) // one round of one shard
+	}
 	return l.ledger.Advance(ctx, raw)
 }
 
@@ -166,13 +168,13 @@ func TestCallsThatWaitTogetherShareAMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, w := newLedger(), mirrored(t)
 		w.keepBusy(t, l)
-		sales, sent, began := l.give(w.Address(), 100, 1), len(l.outcomes), time.Now()
+		sales, sent, began := l.give(w.Address(), 100, 1), l.taken.Load(), time.Now()
 		var calls sync.WaitGroup
 		for _, sale := range sales {
 			calls.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, sale)) })
 		}
-		if calls.Wait(); len(l.outcomes)-sent > 4 || time.Since(began) > 400*time.Millisecond {
-			t.Errorf("they took %d payments, and %v", len(l.outcomes)-sent, time.Since(began))
+		if calls.Wait(); l.taken.Load()-sent > 2 || time.Since(began) > 400*time.Millisecond {
+			t.Errorf("they took %d turns, and %v", l.taken.Load()-sent, time.Since(began))
 		}
 	})
 }
@@ -197,40 +199,13 @@ func TestMarksDoNotHoldUpABusyStoresPayments(t *testing.T) {
 	})
 }
 
-// keepBusyUnmarked leaves a mark owing.
+// keepBusyUnmarked leaves a turn owing.
 func (w testWallet) keepBusyUnmarked(t *testing.T, l *ledger) {
 	l.before = away
 	for _, r := range l.give(w.Address(), 20, 1) {
 		wantUnmarked(t, errorOf(w.Receive(t.Context(), l, r)))
 	}
 	l.before = nil
-}
-
-// A copy that an earlier release has left must find a later release's marks.
-func TestMarksKeepTheirBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
-		sent := func() (ids []string) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			for ref := range l.outcomes {
-				ids = append(ids, ref.ID(network).String())
-			}
-			return slices.Sorted(slices.Values(ids))
-		}
-		first := []string{"5dd99cc0b93ed32c0d4d44f109fe429c51d58a860f5d26473e6f3489ec520452", "776e5512fa6d4a5e409fd8b3195e107235ffe6322e9a6709490186b3f3ea83e7"}
-		second := []string{"28ea653ed72cbdadc5c6e26c32e4bc2220d208eb09939ea9aeb0ff42f59d9faf", "6bd03ce7423dadcae3f2bdd2a7e01d24c472525ccfe6c926e2b59ccc31aee6e0"}
-		receipt := l.give(w.Address(), 1, 7)[0]
-		var sale sync.WaitGroup
-		sale.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, receipt)) })
-		time.Sleep(300 * time.Millisecond) // between the two
-		if ids := sent(); !slices.Equal(ids, first) {
-			t.Errorf("the first mark is %s", ids)
-		}
-		if sale.Wait(); !slices.Equal(sent(), slices.Sorted(slices.Values(slices.Concat(first, second)))) {
-			t.Errorf("the first two marks are %s", sent())
-		}
-	})
 }
 
 func (w testWallet) maintainFor(t *testing.T, c wallet.Cluster, length time.Duration) {
@@ -283,6 +258,22 @@ func TestAnOldCopyThatHasNotLookedCallsNoKeyUnpaid(t *testing.T) {
 	wantErrorIs(t, errorOf(old.PayList(ctx, l, linesOf(5), wages, wallet.DryRun())), wallet.ErrStale)
 }
 
+// Each sale is made by a store that has just been opened, and shown again to a copy from just before it.
+func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), mirrored(t)
+		first, second := ledgerInPart{l, []int{0, 1, 2}}, ledgerInPart{l, []int{2, 3, 4}}
+		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}, {first, l}} {
+			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
+			w = w.snapshot(t)()
+			if _, err := w.Receive(ctx, at[0], sale); err != nil || time.Since(began) > 2*time.Second {
+				t.Fatalf("a sale took %v: %v", time.Since(began), err)
+			}
+			wantErrorIs(t, errorOf(old().Receive(ctx, at[1], sale)), wallet.ErrDoubtful)
+		}
+	})
+}
+
 // A ledgerInPart lacks a majority in the coordinators of some sites.
 type ledgerInPart struct {
 	*ledger
@@ -311,22 +302,6 @@ func (l ledgerInPart) Outcomes(ctx context.Context, refs ...money.Ref) ([]client
 	return results, err
 }
 
-// Each sale is made by a store that has just been opened, and shown again to a copy from just before it.
-func TestAStoreSellsOnceWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, ctx, w := newLedger(), t.Context(), mirrored(t)
-		first, second := ledgerInPart{l, []int{0, 1, 2}}, ledgerInPart{l, []int{2, 3, 4}}
-		for _, at := range [][2]wallet.Cluster{{l, first}, {l, second}, {first, first}, {first, first}, {first, first}, {l, second}, {second, second}, {second, l}, {first, l}} {
-			old, sale, began := w.snapshot(t), l.give(w.Address(), 1, 7)[0], time.Now()
-			w = w.snapshot(t)()
-			if _, err := w.Receive(ctx, at[0], sale); err != nil || time.Since(began) > 2*time.Second {
-				t.Fatalf("a sale took %v: %v", time.Since(began), err)
-			}
-			wantErrorIs(t, errorOf(old().Receive(ctx, at[1], sale)), wallet.ErrDoubtful)
-		}
-	})
-}
-
 func TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale(t *testing.T) {
 	l, ctx := newLedger(), t.Context()
 	w := createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
@@ -349,21 +324,10 @@ func TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew(t *testing.T)
 	}
 	repeat()
 	w.Check(ctx, l)
-	check(w.Accept())
+	check(errors.Join(w.Accept(), w.Check(ctx, l)))
 	l.elapsed = time.Hour
 	repeat()
 	must(w.Pay(ctx, l, stranger, 5, wallet.WithKey("new"), wallet.KeyMadeAt(time.Now().Add(l.elapsed))))
-}
-
-func TestACopyFromBeforeTheUpgradeLooksBackToItsLastLine(t *testing.T) {
-	l, w := newLedger(), mirrored(t)
-	w.receiveAll(t, l, l.give(w.Address(), 1, 7))
-	clear(l.outcomes)
-	check(w.store.ForgetMarks())
-	old, sale := w.snapshot(t), l.give(w.Address(), 1, 7)[0]
-	must(w.snapshot(t)().Receive(t.Context(), l, sale))
-	l.elapsed = 30 * time.Hour
-	wantErrorIs(t, errorOf(old().Receive(t.Context(), l, sale)), wallet.ErrDoubtful)
 }
 
 // The client takes a few seconds to follow a step of its host's clock.

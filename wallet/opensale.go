@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 )
 
@@ -24,13 +26,24 @@ func (w *Wallet) openSale(a account, r Receipt) {
 	}
 }
 
+// winSale is [Wallet.takeTurnSoon] that tries again after any failure of the cluster, since the coin is kept and the buyer is waiting.
+func (w *Wallet) winSale(ctx context.Context, c Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	for tries := 0; ; tries++ {
+		if err := w.takeTurn(ctx, c); !errors.Is(err, errUnchecked) || !sleep.For(ctx, timing.Backoff(timing.Tick, askAgainInterval, tries)) {
+			return err
+		}
+	}
+}
+
 // closeSale must succeed before a sale is reported, and its caller must then read whether the sale is doubtful.
 func (w *Wallet) closeSale(ctx context.Context, c Cluster, r Receipt) error {
 	isOpen := func(a account) bool { return a.tx.Get(a.openSaleKey(r.Coin)) != nil }
 	if open, err := read(w, isOpen); !open {
 		return err
 	}
-	err := w.takeTurnSoon(ctx, c)
+	err := w.winSale(ctx, c)
 	stale := errors.Is(err, ErrStale)
 	if err != nil && !stale {
 		return fmt.Errorf("hand nothing over yet: %w", err)

@@ -18,7 +18,7 @@ import (
 type restoredLedger struct{ *ledger }
 
 func backupOf(l *ledger) restoredLedger {
-	return restoredLedger{&ledger{unspent: maps.Clone(l.unspent), outcomes: maps.Clone(l.outcomes), elapsed: l.elapsed + window + time.Minute}}
+	return restoredLedger{&ledger{turns: l.turns, unspent: maps.Clone(l.unspent), outcomes: maps.Clone(l.outcomes), elapsed: l.elapsed + window + time.Minute}}
 }
 
 func asLost(r client.Result) client.Result {

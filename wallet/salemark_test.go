@@ -172,7 +172,7 @@ func TestAMarkStaysOwedThoughSendingItFailsAgain(t *testing.T) {
 		w.Receive(ctx, l, l.give(w.Address(), 1, 7)[0])
 		wantErrorIs(t, w.store.SendOwedMarks(ctx, l), errLost)
 		l.before = nil
-		check(w.snapshot(t)().store.SendOwedMarks(ctx, l))
+		check(w.store.SendOwedMarks(ctx, l))
 		wantErrorIs(t, old().Check(ctx, l), wallet.ErrStale)
 	})
 }

@@ -65,9 +65,11 @@ func TestSalvagedStoreOfVersionFourPaysNothingAgain(t *testing.T) {
 func TestATransferOfVersionFourThatLosesToItsCancellationMakesNobodyStale(t *testing.T) {
 	l, w, _ := versionFour(t)
 	pending := must(w.Payments())[2:]
-	l.after = func() error { // the cancellation has settled, and the wallet has yet to hear
-		l.after = nil
-		must(wallet.ResumeOne(w.Wallet, t.Context(), l, pending[0].Ref()))
+	l.after = func() error {
+		if results := must(l.Outcomes(t.Context(), pending[1].Ref())); results[0].Confirmed() { // the cancellation has settled, and the wallet has yet to hear
+			l.after = nil
+			must(wallet.ResumeOne(w.Wallet, t.Context(), l, pending[0].Ref()))
+		}
 		return nil
 	}
 	must(wallet.ResumeOne(w.Wallet, t.Context(), l, pending[1].Ref()))

@@ -175,14 +175,7 @@ func revokeCallerCommand() *cobra.Command {
 		if err := s.Revoke(args[0]); err != nil {
 			return err
 		}
-		var untold error
-		switch s := s.(type) {
-		case ownStore:
-			untold = provider.call(dial.Once(cmd.Context()), func(ctx context.Context, c *client.Client) error { return s.SendOwedMarks(ctx, c) })
-		case *wallet.Remote:
-			untold = s.SendOwedMarks(cmd.Context())
-		}
-		if untold != nil {
+		if untold := provider.tellCluster(cmd.Context(), s); untold != nil {
 			cmd.PrintErrf("An old copy of the file cannot learn of this until a service has run and reached the cluster, which has not been told: %v\n", untold)
 		}
 		return out.print(map[string]any{"revoked": args[0]}, "Revoked %s.", args[0])
