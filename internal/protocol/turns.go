@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/provider/turn"
 )
@@ -38,6 +39,14 @@ func (m *Advanced) Code(c *wire.Codec) {
 	wire.Number(c, &m.ID)
 	CodeTurnAnswer(&m.Answer, c)
 	CodeForwards(c, &m.Forwards)
+}
+
+// LeastLevel keeps a chunk's turns from being left out by a leader whose map is behind its log. The copy would then differ from its source.
+func (m *Chunk) LeastLevel() release.Level {
+	if len(m.Turns) > 0 {
+		return release.Columns
+	}
+	return release.Base
 }
 
 // LeastTurnBytes is less than any held turn or advance takes.
