@@ -3,7 +3,6 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"kestrel.example/kestrel/money"
@@ -71,37 +70,4 @@ func (s *Store) IndexOwners(ctx context.Context) error {
 
 func (s *Store) walletsOf(owners []added) []*Wallet {
 	return mapAll(owners, func(o added) *Wallet { return s.wallet(o.name, o.device) })
-}
-
-var errUnknownAddress = notFound(errors.New("no owner here has the receipt's address"))
-
-// TakeDelivered is [Store.TakeFor] for receipts that name no owner. It takes them side by side, and returns the error of each.
-func (s *Store) TakeDelivered(ctx context.Context, c Cluster, receipts []Receipt, payer string) []error {
-	owners, errs := make([]string, len(receipts)), make([]error, len(receipts))
-	keys := mapAll(receipts, func(r Receipt) []byte { return addressKey(r.Coin.Owner) })
-	unread := s.db.View(func(tx *kv.Tx) error {
-		for i, key := range keys {
-			owners[i] = string(tx.Get(key))
-		}
-		return nil
-	})
-	forEach(len(receipts), places(len(receipts)), func(i int) error {
-		if errs[i] = cmp.Or(unread, errUnknownAddress); unread == nil && owners[i] != "" {
-			errs[i] = s.TakeFor(ctx, c, owners[i], receipts[i], payer)
-		}
-		return nil
-	})
-	return errs
-}
-
-// TakeFor is [Wallet.TakePosted], but fails while the owner's wallet is stale. Its bank may yet go back to a later copy, which must then get the receipt too.
-func (s *Store) TakeFor(ctx context.Context, c Cluster, owner string, r Receipt, payer string) error {
-	payee, err := s.Wallet(owner)
-	if err != nil {
-		return err
-	}
-	if err := payee.TakePosted(ctx, c, r, payer); err != nil {
-		return err
-	}
-	return payee.view(account.mayPay)
 }
