@@ -60,7 +60,7 @@ func TestTheLedgerFindsEachKindOfFault(t *testing.T) {
 
 func TestAGapCountsOnlyWhileASaleIsDue(t *testing.T) {
 	const s = time.Second
-	got := figuresOf([]span{{0, s, true}, {10 * s, 14 * s, true}, {11 * s, 13 * s, true}, {12 * s, 15 * s, false}}, 20*s)
+	got := figuresOf([]span{{ended: s, answered: true}, {due: 10 * s, ended: 14 * s, answered: true}, {due: 11 * s, ended: 13 * s, answered: true}, {due: 12 * s, ended: 15 * s}}, 20*s)
 	if got.LongestGap != 3000 || got.Max != 4000 || got.Unanswered != 1 || got.SalesPerSecond != 0.15 {
 		t.Errorf("%+v", got)
 	}

@@ -129,6 +129,8 @@ func (r *run) timePayroll(ctx context.Context, result *Result) error {
 type span struct {
 	due, ended time.Duration
 	answered   bool
+	// These are when its request was made, and when its payer had an answer.
+	requested, paid time.Duration
 }
 
 // sell offers the load, with the fault.
@@ -146,7 +148,7 @@ func (r *run) sell(ctx context.Context) (Result, error) {
 		t := transfer{from: account{r.payers.name, ownerName(random.IntN(r.customers()))}, to: account{r.shops.name, ownerName(int(popularity.Uint64()))}, amount: 1 + random.Uint64N(dearestSale)}
 		selling.Go(func() {
 			reference := fmt.Sprint("sale ", i)
-			err := r.sale(ctx, reference, &t)
+			err := r.sale(ctx, reference, &t, func() { s.requested = time.Since(began) }, func() { s.paid = time.Since(began) })
 			if s.ended, s.answered = time.Since(began), err == nil; err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				t.refusal = err
 			}
@@ -161,13 +163,14 @@ func (r *run) sell(ctx context.Context) (Result, error) {
 }
 
 // sale notes in the transfer what the customer and the till are told.
-func (r *run) sale(ctx context.Context, reference string, t *transfer) error {
+func (r *run) sale(ctx context.Context, reference string, t *transfer, isRequested, isPaid func()) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	made, err := call(ctx, r.shops, service.MakeRequest, &walletapi.MakeRequestRequest{Owner: t.to.owner, Reference: reference, Amount: t.amount, Deliver: true})
 	if err != nil {
 		return err
 	}
+	isRequested()
 	var till sync.WaitGroup
 	var seen *walletapi.GetRequestResponse
 	var unseen error
@@ -177,6 +180,7 @@ func (r *run) sale(ctx context.Context, reference string, t *transfer) error {
 		}
 	})
 	paid, err := call(ctx, r.payers, service.Pay, &walletapi.PayRequest{Owner: t.from.owner, Key: reference, Request: made.Request.Uri})
+	isPaid()
 	if t.confirmed = paid.GetPayment().GetState() == walletapi.State_STATE_CONFIRMED; !t.confirmed {
 		err = cmp.Or(err, fmt.Errorf("the payment is %s", paid.GetPayment().GetState()))
 		cancel()
@@ -191,10 +195,20 @@ func (r *run) sale(ctx context.Context, reference string, t *transfer) error {
 func figuresOf(spans []span, duration time.Duration) Result {
 	r, ms := Result{Sales: len(spans)}, func(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 	var waits []time.Duration
+	stages := make(map[string][]time.Duration)
 	for _, s := range spans {
 		if waits = append(waits, s.ended-s.due); !s.answered {
 			r.Unanswered++
+			continue
 		}
+		for name, took := range map[string]time.Duration{"request": s.requested - s.due, "pay": s.paid - s.requested, "deliver": s.ended - s.paid} {
+			stages[name] = append(stages[name], took)
+		}
+	}
+	r.StageP50 = make(map[string]float64)
+	for name, all := range stages {
+		slices.Sort(all)
+		r.StageP50[name] = math.Round(ms(all[len(all)/2]))
 	}
 	slices.Sort(waits)
 	r.P50, r.P99, r.Max = ms(waits[len(waits)/2]), ms(waits[len(waits)*99/100]), ms(waits[len(waits)-1])

@@ -59,6 +59,8 @@ type Result struct {
 	P50            float64 `json:"sale_p50_ms"`
 	P99            float64 `json:"sale_p99_ms"`
 	Max            float64 `json:"sale_max_ms"`
+	// StageP50 has the medians of making the request, of paying it, and of what is left until the till has heard.
+	StageP50 map[string]float64 `json:"stage_p50_ms"`
 	// Unanswered counts the sales that had not ended when their callers gave up. Each counts in the waits as that long.
 	Unanswered int `json:"unanswered"`
 	// LongestGap is the longest time in which sales were due and none ended.
@@ -73,8 +75,8 @@ type Result struct {
 }
 
 func (r Result) String() string {
-	text := fmt.Sprintf("%.1f sales a second: p50 %.0f ms, p99 %.0f ms, longest %.0f ms, %d unanswered; none ended for %.0f ms\nCPU for a sale: %.0f µs %v\n",
-		r.SalesPerSecond, r.P50, r.P99, r.Max, r.Unanswered, r.LongestGap, r.CPU, r.CPUByPart)
+	text := fmt.Sprintf("%.1f sales a second: p50 %.0f ms, p99 %.0f ms, longest %.0f ms, %d unanswered; none ended for %.0f ms\nthe stages' medians in ms: %v\nCPU for a sale: %.0f µs %v\n",
+		r.SalesPerSecond, r.P50, r.P99, r.Max, r.Unanswered, r.LongestGap, r.StageP50, r.CPU, r.CPUByPart)
 	if r.ReceiptsPerSecond > 0 {
 		text += fmt.Sprintf("the payroll: %.0f receipts a second, at %.0f µs each\n", r.ReceiptsPerSecond, r.CPUPerReceipt)
 	}
