@@ -92,7 +92,7 @@ func waitingIn(table byte, text []byte) (row parcelRow) {
 
 func (a account) deliveryMessages(row parcelRow) []*walletapi.Delivery {
 	s, _ := a.payment(row.Ref)
-	return mapAll(a.receiptsIn(row), func(r Receipt) *walletapi.Delivery {
+	return mapAll(a.settledIn(row), func(r Receipt) *walletapi.Delivery {
 		return &walletapi.Delivery{Owner: a.name, Destination: row.Provider, Receipt: r.String(), Amount: r.Coin.Value, To: r.Coin.Owner.String(), Saved: stampOf(s.Time)}
 	})
 }

@@ -38,7 +38,7 @@ func (s *Store) cutOffIn(tx *kv.Tx) cutOffRow {
 	for _, table := range []byte{parcelTable, deliveryTable} {
 		for key, text := range tx.Ascend([]byte{table}, nil) {
 			row := waitingIn(table, text)
-			for _, r := range s.account(tx, ownerInKey(key)).receiptsIn(row) {
+			for _, r := range s.account(tx, ownerInKey(key)).settledIn(row) {
 				// One of the store's own owners may have the coin, while its payer has yet to be told.
 				if payee := tx.Get(addressKey(r.Coin.Owner)); payee == nil || !s.account(tx, string(payee)).hasHeld(r) {
 					sum := c.InTransit[row.Provider]

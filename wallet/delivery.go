@@ -108,7 +108,7 @@ func (s *Store) OnDelivery(due func(Delivery)) { s.onDelivery.Store(&due) }
 func (s *Store) announceDelivery(owner string, ref money.Ref) {
 	s.db.ViewPart(owner, func(tx *kv.Tx) error { // after a failure, the next search finds them
 		a, d := s.account(tx, owner), new(delivery)
-		s.announceParcels(a, ref)
+		s.announceParcels(a, ref, false)
 		if tell := s.onDelivery.Load(); tell != nil && load(tx, a.deliveryKey(ref), d) {
 			if due, isDue := a.due(*d); isDue {
 				(*tell)(due)

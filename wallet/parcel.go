@@ -82,7 +82,7 @@ func (w *Wallet) deliverAgain(a account, batches []*batch) {
 				a.setPayment(s)
 			}
 			if !s.pending() {
-				w.store.announceParcels(a, s.Ref)
+				w.store.announceParcels(a, s.Ref, false)
 			}
 		}
 	}
@@ -94,14 +94,17 @@ func (a account) settled(ref money.Ref) (saved, bool) {
 	return s, found && !s.pending() && s.mayHavePaid()
 }
 
-func (a account) receiptsIn(row parcelRow) (receipts []Receipt) {
+// settledIn returns a row's receipts, unless its payment is pending.
+func (a account) settledIn(row parcelRow) []Receipt {
 	if s, isSettled := a.settled(row.Ref); isSettled {
-		all := s.decode().Receipts()
-		for _, i := range row.Outputs {
-			receipts = append(receipts, all[i])
-		}
+		return row.receipts(s)
 	}
-	return receipts
+	return nil
+}
+
+func (row parcelRow) receipts(s saved) []Receipt {
+	all := s.decode().Receipts()
+	return mapAll(row.Outputs, func(i int) Receipt { return all[i] })
 }
 
 // Parcels tells of each parcel whose payment has its outcome, and of how many receipts it has.
@@ -125,15 +128,25 @@ func ownerInKey(key []byte) string {
 
 // OnParcel has the store call tell, which must not wait, when a call has left a parcel.
 // That only saves time: some are told twice, and some are found only by [Store.Parcels], as after a crash.
-func (s *Store) OnParcel(tell func(p Parcel, receipts int)) { s.onParcel.Store(&tell) }
+//
+// A parcel is early if only one site has called its payment confirmed. It is told again once that is sure. Its payee
+// asks two sites itself, so sending it at once does no harm. But until then the payer's books still have the money.
+func (s *Store) OnParcel(tell func(p Parcel, receipts int, isEarly bool)) { s.onParcel.Store(&tell) }
 
 // announceParcels may be called before its change is saved, since [Store.ReceiptsIn] waits for that.
-func (s *Store) announceParcels(a account, ref money.Ref) {
+func (s *Store) announceParcels(a account, ref money.Ref, isEarly bool) {
 	if tell := s.onParcel.Load(); tell != nil {
 		for _, row := range a.parcelsOf(ref) {
-			(*tell)(Parcel{a.name, row.Provider, ref}, len(row.Outputs))
+			(*tell)(Parcel{a.name, row.Provider, ref}, len(row.Outputs), isEarly)
 		}
 	}
+}
+
+func (w *Wallet) announceEarly(ref money.Ref) {
+	w.view(func(a account) error { // a failure only costs time
+		w.store.announceParcels(a, ref, true)
+		return nil
+	})
 }
 
 // ReceiptsIn returns what is left of a parcel, which is nothing if it has been taken, undone or sent elsewhere.
@@ -141,7 +154,9 @@ func (s *Store) ReceiptsIn(p Parcel) (receipts []Receipt, _ error) {
 	err := s.db.ViewPart(p.Owner, func(tx *kv.Tx) error {
 		var row parcelRow
 		if a := s.account(tx, p.Owner); load(tx, a.parcelKey(p.Ref, p.Provider), &row) {
-			receipts = a.receiptsIn(row)
+			if s, found := a.payment(p.Ref); found {
+				receipts = row.receipts(s)
+			}
 		}
 		return nil
 	})

@@ -73,7 +73,11 @@ func (d *deliverer) run(ctx context.Context) {
 		d.serving.Go(func() { serveQueue(ctx, q, func(one []parcel) { d.deliver(ctx, host, q, one[0]) }) })
 	}
 	d.Store.OnDelivery(d.enqueue)
-	d.Store.OnParcel(func(p wallet.Parcel, receipts int) { d.enqueueParcel(ctx, p, receipts) })
+	d.Store.OnParcel(func(p wallet.Parcel, receipts int, isEarly bool) {
+		if d.Credential != nil && (!isEarly || p.Provider != d.Credential.Name) { // or a cut-off would find the money with two of the bank's owners
+			d.enqueueParcel(ctx, p, receipts)
+		}
+	})
 	for d.scan(ctx); sleep.For(ctx, scanInterval); {
 		d.scan(ctx)
 	}
