@@ -63,7 +63,7 @@ func controlsMessage(c Controls) *walletapi.Controls {
 	return &walletapi.Controls{Frozen: c.Frozen, MaxHolding: c.MaxHolding}
 }
 
-func (h handler) setControls(_ context.Context, w *Wallet, in *walletapi.SetControlsRequest) (*walletapi.SetControlsResponse, error) {
+func (h handler) setControls(ctx context.Context, w *Wallet, in *walletapi.SetControlsRequest) (*walletapi.SetControlsResponse, error) {
 	if in.Unlimited && in.MaxHolding != nil || !in.Unlimited && in.MaxHolding == nil && in.Frozen == nil {
 		return nil, invalid(errors.New("give frozen, or one of maxHolding and unlimited, or both"))
 	}
@@ -75,5 +75,10 @@ func (h handler) setControls(_ context.Context, w *Wallet, in *walletapi.SetCont
 			c.MaxHolding = in.MaxHolding
 		}
 	})
+	if err == nil {
+		if err = w.takeTurnSoon(ctx, h.cluster); err != nil { // without which a copy from before could go on, and pay
+			err = fmt.Errorf("the controls hold in this copy of the wallet, but may not in another: %w", err)
+		}
+	}
 	return &walletapi.SetControlsResponse{Controls: controlsMessage(now)}, err
 }

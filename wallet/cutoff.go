@@ -56,7 +56,7 @@ func (a account) hasHeld(r Receipt) bool {
 	return a.knows(r.Coin, r.Ref.Expiry) || isOwnPayment && !isRequested
 }
 
-func (h handler) cutOff(_ context.Context, in *walletapi.CutOffRequest) (*walletapi.CutOffResponse, error) {
+func (h handler) cutOff(ctx context.Context, in *walletapi.CutOffRequest) (*walletapi.CutOffResponse, error) {
 	if err := checkName("a cut-off's name", normalName(in.Name)); err != nil {
 		return nil, err
 	}
@@ -80,6 +80,9 @@ func (h handler) cutOff(_ context.Context, in *walletapi.CutOffRequest) (*wallet
 			}
 			return nil
 		})
+	}
+	if w, unread := s.Wallet(DefaultOwner); err == nil && unread == nil && !repeated { // a bank must be able to close its books in an outage
+		w.tryTurn(ctx, h.cluster)
 	}
 	out := &walletapi.CutOffResponse{Cursor: c.Cursor, Time: stampOf(c.Time), Repeated: repeated}
 	for _, destination := range slices.Sorted(maps.Keys(c.InTransit)) {

@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -63,4 +64,25 @@ func TestAReceiptIsOfferedOnOneSitesWordAndAgainOnceThatIsSure(t *testing.T) {
 	if !slices.Equal(told, []bool{true, false}) {
 		t.Errorf("its parcels were told as early: %v", told)
 	}
+}
+
+func TestASalvagedStoreStillDeliversAndTakesDeliveries(t *testing.T) {
+	l, ctx, phrase := newLedger(), t.Context(), wallet.NewPhrase()
+	w := createWith(t, phrase, wallet.Options{})
+	check(w.store.IndexOwners(ctx))
+	w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+	must(w.Pay(ctx, l, stranger, 9, wallet.ToProvider("bank")))
+	request := must(w.NewRequest("tea", 5, time.Now().Add(time.Hour), wallet.WithProvider("bank")))
+	path := filepath.Join(t.TempDir(), "salvaged")
+	s, _, err := wallet.Salvage(path, phrase, copyOf(t, w.path), l.Info().Network, l.Info().Issuer, wallet.Options{})
+	w = adopt(t, path, must(s, err))
+	check(w.store.IndexOwners(ctx))
+	receipts := append(l.give(w.Address(), 1, 2), l.give(request.To, 1, 5)...)
+	if slices.Contains(w.store.TakeDelivered(ctx, l, receipts, "payer"), nil) || len(parcelsOf(w.store)) != 1 {
+		t.Error("it vouches for a coin while it is stale, or has lost its parcel")
+	}
+	w.Check(ctx, l)
+	check(w.Accept())
+	check(errors.Join(w.store.TakeDelivered(ctx, l, receipts, "payer")...))
+	wantSpendable(t, w, 7)
 }

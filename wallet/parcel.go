@@ -183,3 +183,17 @@ func (s *Store) NoteTaken(p Parcel, taken []Receipt) (left int, _ error) {
 	})
 	return left, err
 }
+
+// recoverDeliveries is for a salvage, which keeps no index, and may have lost a parcel's payment.
+func (a account) recoverDeliveries() {
+	for _, r := range decodeAll[Request](a.tx.Ascend(a.key(requestTable), nil)) {
+		if r.Provider != "" {
+			a.indexAddress(r.To)
+		}
+	}
+	for _, row := range decodeAll[parcelRow](a.tx.Ascend(a.key(parcelTable), nil)) {
+		if _, found := a.payment(row.Ref); !found {
+			a.dropParcels(row.Ref)
+		}
+	}
+}

@@ -98,11 +98,6 @@ func (i *instance) serve(passphrase string) (err error) {
 	if err != nil {
 		return err
 	}
-	if i.forBanks != "" { // a standby leaves this port closed, so that other banks go on to the writer's
-		if i.FromBanks, err = net.Listen("tcp", i.forBanks); err != nil {
-			return errors.Join(fmt.Errorf("--receipts-listen: %w", err), listener.Close())
-		}
-	}
 	i.Cluster, i.Directory = i.connected, i.connected
 	fmt.Fprintf(i.cmd.OutOrStdout(), "Serving %s at %s://%s\n", i.path, i.scheme, listener.Addr())
 	return service.Run(i.cmd.Context(), listener, i.Options)
@@ -117,7 +112,13 @@ func (i *instance) connectAndListen() (_ net.Listener, err error) {
 			return nil, err
 		}
 	}
-	return service.Listen(i.address, i.TLS != nil)
+	listener, err := service.Listen(i.address, i.TLS != nil)
+	if err == nil && i.forBanks != "" {
+		if i.FromBanks, err = net.Listen("tcp", i.forBanks); err != nil {
+			return nil, errors.Join(fmt.Errorf("--receipts-listen: %w", err), listener.Close())
+		}
+	}
+	return listener, err
 }
 
 // takeOver opens the store. A standby first connects and listens, so that a slip in either shows before it is needed.
@@ -133,6 +134,8 @@ func (i *instance) takeOver(passphrase string) (*wallet.Store, error) {
 			if err != nil {
 				cancel(err)
 				return
+			} else if i.FromBanks != nil { // so that other banks go on to the writer's
+				i.FromBanks.Close()
 			}
 			fmt.Fprintf(i.cmd.OutOrStdout(), "Standing by for %s at %s://%s\n", i.path, i.scheme, listener.Addr())
 			refusing.Go(func() { cancel(service.StandBy(ctx, listener, i.TLS, i.Log)) })
