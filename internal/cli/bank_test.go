@@ -12,6 +12,10 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"kestrel.example/kestrel/internal/provider/paylist"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
 )
 
 // serve serves one of the demo's wallets until the test ends, and returns its URL.
@@ -68,6 +72,11 @@ func (d *runningDemo) payAList() {
 	d.refuse("wallet pay-list @list.csv.paid.csv --wallet @alice.wallet", "file of outcomes")
 	d.write("bonus.csv", strings.Replace(list, ";5;", ";8;", 1))
 	bonus := strings.Replace(pay, "list.csv", "bonus.csv", 1)
+	d.refuse(bonus+" --idempotency-key bonus", "--after")
+	first, _ := paylist.Parse(list, paylist.Format{}, money.Owner{})
+	if err := execute(d.t.Context(), "", new(strings.Builder), "wallet", "pay-list", d.path("bonus.csv"), "--wallet", d.path("alice.wallet"), "--idempotency-key", "bonus", "--after", wallet.ContentsKey(first.Payees)); err != nil {
+		d.t.Error(err)
+	}
 	d.expect(bonus+" --idempotency-key bonus", "paid", 2.0)
 	d.refuse(bonus, `under the key "bonus"`)
 	d.expect("wallet pay-list --give-up --idempotency-key bonus --wallet @alice.wallet", "given_up", "bonus")
