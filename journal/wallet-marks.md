@@ -1,5 +1,7 @@
 # Marks: how a wallet learns that its whole machine has gone back
 
+**Replaced by [turns](one-fence.md).** Marks are now used only to convert a store of an earlier release.
+
 2027-01-09. Current, as changed by [the last section](#a-mark-for-every-change).
 
 **Problem.** A store, its mirror and its note agree with each other when they are put back together. On a real cluster such a wallet paid a key again, took a receipt again, and

@@ -328,6 +328,11 @@ func (s *Store) SendOwedMarks(ctx context.Context, c Cluster) error {
 
 // keepFence takes the turns that are owed, and has an idle store look.
 func (s *Store) keepFence(ctx context.Context, c Cluster, report func(error)) {
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookPatience)
+		defer cancel()
+		s.SendOwedMarks(ctx, c)
+	}()
 	for s.fenced && sleep.For(ctx, maintainInterval) {
 		var err error
 		if !isWithin(lookInterval, s.fence.lookedAt.Load()) {

@@ -1,6 +1,6 @@
 # 1000. A wallet whose whole machine is put back pays and sells twice
 
-Mended, but for the cases below. 2027-01-09. Listed as K2 and K17, by a review of the known issues. It is also the rest of [846](846-mirror-returns.md).
+Mended, but for reads without the cluster. 2027-01-09. Listed as K2 and K17, by a review of the known issues. It is also the rest of [846](846-mirror-returns.md).
 
 ## How it showed
 
@@ -62,3 +62,7 @@ The cost is availability. A store makes no sale while both twins need groups tha
 Marks are left in order, so one that is stuck holds up the store's sales until the next expiry, which is up to half a window.
 
 What is left: a payment is reported without its mark, since it has settled by then. Reads with no cluster show a sale as soon as it is saved (`TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` fails).
+
+## Since turns
+
+[Turns](../one-fence.md) have replaced marks. A payment is sent only after its turn is won, and a turn never expires. `TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice` now passes. Reads without the cluster still show whatever the copy has.

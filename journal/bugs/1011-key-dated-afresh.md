@@ -27,3 +27,7 @@ A caller that dates each repeat afresh usually repeats all the time. The wallet 
 ## Attack
 
 A second reader's report: "Only read; found nothing."
+
+## Since turns
+
+[Turns](../one-fence.md) do not help, since they show that history is lost and not what it was. It stays open.

@@ -1,6 +1,6 @@
 # 1764. A running old copy repeats calls that come together
 
-Mended in part. 2027-01-09. An outside test of the clients found it.
+Mended. 2027-01-09. An outside test of the clients found it.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ Calls wait for a look that another call has begun, and for a new one after five 
 ## Cost
 
 One more look after each idle spell. Two copies that are both busy can still both pay a key, in the seconds between two looks.
+
+## Since turns
+
+[Turns](../one-fence.md) end it: only one of two busy copies wins each. `TestTwoBusyCopiesDoNotBothPayAKey` and `TestACallWhoseOwnLookIsSlowPaysNoKeyThatIsPaidMeanwhile` now pass, as does `TestTwinsThatRacePayEachKeyAndMakeEachSaleOnce`.

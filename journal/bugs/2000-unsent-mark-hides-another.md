@@ -1,6 +1,6 @@
 # 2000. A mark that was never sent hides another copy's
 
-Mended, but for the cases below. 2027-01-09. Found by reading, while mending [1820](1820-repeat-reports-an-unreported-sale.md). The attack on that fix then showed it on real processes.
+Mended. 2027-01-09. Found by reading, while mending [1820](1820-repeat-reports-an-unreported-sale.md). The attack on that fix then showed it on real processes.
 
 ## How it showed
 
@@ -37,3 +37,7 @@ On real processes, 44 runs of the same script gave no second sale, and 61 kills 
 
 On real processes a service was killed at random in a payment. An older copy then paid another key, as a command or a service, and stopped. In none of 15 such runs did the first pay that key again.
 With two sites killed or paused, on loopback, a quiet store's sale took at most 0.3 s and its payment 0.7 s. No sound store turned stale.
+
+## Since turns
+
+[Turns](../one-fence.md) end it: each has a random tag, so no copy takes another's for its own. `TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden` now passes.

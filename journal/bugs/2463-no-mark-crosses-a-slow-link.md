@@ -37,3 +37,7 @@ When all nodes were paused amid a slow mark, the service answered after 24 s and
 Over round trips of 3 s, the service's sale needed more than one call, and a service that owed a mark took 17 to 37 s to stop on SIGTERM.
 Over 4 s, `wallet receive` failed twice in a row with its default timeout, where 1bac1a95, whose sale does not wait like this, took 16 s. A longer default was not chosen: it would move the limit, and lengthen waits in an outage.
 `TestACommandSellsOverRoundTripsOfFourSeconds` is expected to fail. With round trips of 3.1 s it passes, as the real command does at 3 s.
+
+## Since turns
+
+[A turn](../one-fence.md) needs one round trip, where a mark needed ten. `TestACommandSellsOverRoundTripsOfFourSeconds` now passes.

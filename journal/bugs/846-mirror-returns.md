@@ -32,3 +32,7 @@ A second tester found no wallet that was falsely stale. The old mirror still sel
 A store that has lost history, as any stand-in has, now sends marks even with no mirror (`TestAMirrorThatReturnsAfterAStoreWithNoneHasStoodInIsStale`).
 A stand-in of an earlier release cannot be found: its sales changed nothing at the cluster, or in any file that the returning mirror knows of.
 `TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice` shows that, and fails.
+
+## Since turns
+
+A stand-in that is accepted now takes over the store's [turn](../one-fence.md), so the mirror that returns is stale however long it has lain. A stand-in of 1bac1a95 or bccdaaf2 still cannot be found.

@@ -387,7 +387,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | partly mended |
 | [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended |
 | [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
-| [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for the cases below |
+| [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for reads without the cluster |
 | [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
 | [1002](1002-lists-begun-in-an-outage.md) | Two lists that began in an outage both pay their shared lines | mended |
 | [1003](1003-give-up-pays-the-list.md) | Giving a list up pays it | mended |
@@ -537,7 +537,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1761](1761-old-copy-calls-a-capture-unpaid.md) | An old copy calls a capture unpaid after its deadline | mended |
 | [1762](1762-two-releases-share-a-stores-lists.md) | Two releases that share a store pay a list twice | mended |
 | [1763](1763-commands-send-no-owed-mark.md) | The commands never send a mark that is owed | mended |
-| [1764](1764-running-old-copy-repeats-calls.md) | A running old copy repeats calls that come together | mended in part |
+| [1764](1764-running-old-copy-repeats-calls.md) | A running old copy repeats calls that come together | mended |
 | [1765](1765-null-refunds-a-whole-sale.md) | An amount of null refunds a whole sale | mended |
 | [1766](1766-prepared-order-has-no-mark.md) | An old copy prepares a second order under one key | mended |
 | [1767](1767-cancelled-redeem-returns.md) | A cancelled redeem settles after a restore | mended |
@@ -551,7 +551,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1880](1880-pause-counted-twice.md) | A pause beside two fast clocks puts the agreed time ahead | mended |
 | [1900](1900-backup-believes-unproven-replicas.md) | A backup that lacks payments calls itself current | mended |
 | [1901](1901-false-words-of-the-status.md) | Two false messages of the status | mended |
-| [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | mended in part |
+| [2000](2000-unsent-mark-hides-another.md) | A mark that was never sent hides another copy's | mended |
 | [2001](2001-no-sale-under-a-stepped-clock.md) | A store makes no sale until its client has followed a step of the clock | mended |
 | [2020](2020-backup-believes-a-replaced-host.md) | A backup counts a host that has lost its vote, and calls itself current | mended |
 | [2040](2040-opening-a-directory-ignores-sigterm.md) | A replica that is short of descriptors as it opens its directory ignores SIGTERM | mended |
@@ -589,7 +589,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [2460](2460-failed-post-leaves-a-sale-to-a-till.md) | A post that is cut off leaves its sale for a till to report again | mended |
 | [2461](2461-test-races-a-sale-against-a-look.md) | A test takes one of two true answers for granted | mended |
 | [2462](2462-waiting-lists-shut-out-the-repeat.md) | Lists that wait shut out the repeat that they wait for | mended |
-| [2463](2463-no-mark-crosses-a-slow-link.md) | No mark crosses a slow link | mended in part |
+| [2463](2463-no-mark-crosses-a-slow-link.md) | No mark crosses a slow link | mended |
 | [2490](2490-base-dated-ahead-holds-up-the-next.md) | A base that is dated ahead holds up the next | mended |
 | [2491](2491-restore-revives-a-called-off-group.md) | A restore revives a group that was called off | mended |
 | [2500](2500-an-authority-that-is-dated-ahead.md) | An authority that is dated ahead can be neither used nor replaced | mended |
@@ -615,3 +615,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4000](4000-late-stamps-keep-a-starved-cluster-down.md) | Late stamps keep a cluster down that is short of cores | open |
 | [4100](4100-the-checks-client-returns-to-a-cut-site.md) | The independent check's client returns to a site that is cut off | mended |
 | [4101](4101-four-seeds-of-five-thousand.md) | Four seeds of 5,000 fail since the new control | open |
+| [4800](4800-chunk-loses-its-turns.md) | A chunk loses its turns while the level rises | mended |
+| [4801](4801-limits-of-turns.md) | What turns do not exclude | open |
