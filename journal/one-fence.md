@@ -1,6 +1,6 @@
 # One fence for every store
 
-2027-01-10, from 1952eb96. **A design. None of it is built,** and its times are sums, not measurements. It would replace [marks](wallet-marks.md).
+2027-01-10, from 1952eb96. Built. It replaces [marks](wallet-marks.md). The first design, which the attack below quotes, is in this file at a3b41ce9.
 
 ## The problem
 
@@ -21,87 +21,62 @@ The first proposal was a *turn coin*, which each batch of changes spends with a 
 
 Coins with no value and with ids that can be guessed would mend the first two, but need a level, as the design below does, and keep the last two.
 
+## Where turns are kept
+
+| place | verdict |
+|---|---|
+| a write-once outcome for each turn | No. Two copies that send one payment get one outcome, and two that send different payments conflict only through a coin. |
+| a worthless hash in the set of coins | No, though checkpoints and moves would carry it for nothing. A shard cannot mask a value, so it would have to take the hash from a validator, with no stamp, and a stolen one could then make money. Audits and restores count hashes, and a set cannot be asked "what is this store's turn". |
+| a table at a coordinator | It would need no moves. But every payment of its site passes through that leader, and its state machine was being rewritten. |
+| **a table beside each range of a shard** | Chosen. It is one line in the checkpoint, which digests and backups follow, a field in the last round of a move, and a list in the restore. |
+
 ## The design
 
-From level 3, a shard keeps a *turn* for each store: a number and a tag of 16 bytes, under the hash of a public key that follows from the recovery phrase and the partition. It holds no amount and no name. It has one operation, which is one entry in that shard's log:
+From level 3, a shard keeps a *turn* for each store: an epoch, a number and a random tag. Its key follows from the recovery phrase and the network. There is one operation, signed by that key, and [package `turn`](../internal/provider/turn/turn.go) has the whole rule:
 
-> `Advance(key, from, to)`, signed by the key. If the present turn is one of `from`, it becomes `to`. Either way the answer is the present turn. A key that has none is at turn 0.
+> `Advance(from, to)`. The turn becomes `to` if that is later, and either the turn is `from`, or `to` has a later epoch. The answer is *won* if the turn is then `to`.
 
-The store saves `to` in the same commit as the changes that it covers. Its number is the last one's plus one, and its tag is the hash of the last tag, the commit's contents and fresh random bytes.
-`from` lists the last turn that the store has saved as won, and those that it has saved since. So turns overlap, and one that is lost, repeated or overtaken does no harm. A turn is *won* once an answer names it, or a later one of the store's.
-At most 32 are open. Commits beyond that share the next, and at most one turn begins in 20 ms.
+A store saves its changes, saves its next turn, wins that, and only then acts. It has one turn open at most, and the calls that come meanwhile share the next. Sending the last advance again is a *look*, which changes nothing.
+A process that has just begun looks first, and then wins a turn of its own, so two copies of one commit cannot both go on.
 
-### Invariants
+The turn is an ordinary row, in an ordinary commit. Commits are in order, in a mirror and in a database, so `kv` needed no change, and the fence is the same for both.
+Putting the row into the commit of the changes themselves would save one commit, but only in a quiet store, since a busy one's changes wait for the turn before anyway.
 
-1. **Save, win, act.** A payment is first sent, and a sale, a revocation or "this was never paid" is reported, only after a turn has been won that was saved with it or later.
-2. **Won turns form one chain,** and whoever wins one has every change that the earlier ones covered. For `from` holds only tags that were saved in this copy's own history, each with all that came before it.
-3. **A process wins a turn of its own before it acts.** So two copies of one commit cannot both go on, whatever they inherited.
-4. **A turn that the store never saved means that another copy has gone further.** The store becomes stale, as it does today. What it saved after its last won turn was never acted on by this process. A copy may have acted on it, so those payments are only asked about, and those sales are doubtful.
-5. **Only `accept` takes a turn from another copy.** It reads the present turn, and advances from that. The other copy loses its next turn, and is stale before it has acted again.
+### What the attack changed
 
-By 1 and 2, any copy that may act has a row for each key and receipt that any copy has acted on, unless it was accepted. An accepted store doubts what it may have lost, by today's rules.
+1. **A lying validator.** Two sites are asked at once, and must agree. The answer leaves out the number and the tag, so they agree even while a twin is busy. The shard's leader checks the signature.
+2. **A repeat moves the turn back.** A turn only rises. Turns no longer overlap, so `from` is one turn and not a list.
+3. **A replay after a restore.** A restored turn names its restore, and yields only to an advance that names it too. That one may skip the gap, if its `from` is later. Nothing signed before the restore can, so advances need no expiry. A store's claims carry its last turn. A copy that has lost never asks for that turn again.
+4. **`accept` and a busy twin.** An accepted copy begins the epoch after the one that beat it, which needs no `from`. That is good once, and outranks any number. It doubts all up to when it wins, and never sends a payment that it saved before then.
+5. **A receipt's first commit.** We dropped that. The coin is looked up first, and the turn follows.
+6. **A pause between winning and acting** is safe by the doubts of 4. `TestACopyThatIsPausedBetweenWinningAndActingRepeatsNothing` pauses there.
+7. **Every way out.** A device is asked to sign, a key's order is handed out, and a list is given up, only after a turn. A token needs a payment. Claims needed no change: a restore redoes a pending payment only if something proves that it was confirmed.
+   A request still waits for no turn, since it has no cluster in Go or in the command. A service takes one within 200 ms. A forgotten request pays nothing twice: its coin is refused until it is made again, or is owed back.
 
-The fence sits in `kv`'s group commit, above the mirror or the database, and so is the same for both. An update says whether it needs a turn. Making a request, and recording an outcome, need none.
-The database's writer and lease stay. They make a failover exact, where the fence alone would leave the loser stale.
-
-A caller's token is checked against a store that has won a turn. An idle twin can still show old balances until its next change, so a service also takes a turn every five seconds.
-One site's word is enough for a turn that is won, since a lying validator does harm only if there is a twin too. A turn that is lost makes a bank stale, so that needs two sites.
-
-### A sale
-
-| step | ms, on the `reference` network |
-|---|---|
-| `MakeRequest`: a commit | 10 |
-| `Pay`: a commit, and its turn, which is one round of one shard | 100 |
-| the payment, with the second site asked beside the first and not after it; a commit | 200 |
-| the receipt's journey | 40 |
-| `Receive`: a commit, and then its turn beside the look-up of the coin; a commit | 120 |
-| | **470** |
-
-So that the turn can run beside the look-up, the first commit must already decide the sale: "this coin pays this request under this key, if it exists". A copy that holds that row can only reach the same verdict, and shows it as a repeat, or as doubtful if there was no key.
-A receipt that proves false removes the row. Without this the sale takes 570 ms. The 90 ms for a shard's round is a guess from the cluster's 150, and must be measured first.
-
-If that misses, the payer's turn can go too. A payment that spends its owner's oldest coin conflicts with any copy's next payment for that owner, if all copies keep that rule. It is left out because it needs further rules for an owner's second payment, and for a twin that has lost and does not know.
+Marks also told an old copy which callers were revoked, which the first design forgot. A turn now carries a Bloom filter of revoked tokens, of 32 bytes, and a copy that loses revokes whoever is in it.
 
 ### Costs
 
-- A busy store adds at most 50 entries a second to one shard, whatever its rate. A merchant with a store of its own adds one for each sale, where today it sends four rejected payments. None leaves an outcome.
-- A shard keeps about 64 bytes for each store, for ever. A provider's turns count against its rate limit, and new keys against its allowance of extra outputs.
-- **Shards gain a second kind of state,** which checkpoints, digests, moves of parts, backups and restores must all carry. That is most of the work, and the main risk.
-- A payment needs the cluster twice in a row. A failover of 1.2 s can strike each, though seldom both.
-
-### While the turn's shard is away
-
-The store saves payments, sends no new one, reports no sale, and says to try again. It goes on finishing the payments whose turns were won, and answers reads. So one shard without a majority stops all of a few stores, where today it stops a share of every store's coins.
-A shard has five replicas, so that takes three lost sites. A bank's partitions have different keys, and so stop in part. Two of three turns on different shards would ride this out, but three copies can split them, and the rules for that are those of a consensus protocol.
-
-### After a restore of the cluster
-
-A restore brings back old turns, and flags each until its next advance. A store that finds a flagged turn with a number below its own advances from it, and goes on.
-An old copy from within the lost span could do so first. It would then repeat what the restore has kept of that span, and the latest copy would be stale.
-So a store's claims carry its last won turn, signed, and the restore keeps the highest. What is left needs a restore, a provider that sent no claims, and an old copy, all at once. A turn that the backup never had is flagged as well, by the cluster's having been restored after the store's last won turn.
+- A store takes at most one turn for each round trip to its shard, about ten a second. Each is two questions, and a signature for the leader to check. None leaves an outcome.
+- A shard keeps 104 bytes for each store, for ever, and at most 65,536.
+- Every payment needs the cluster twice in a row, and one more shard. While that has no majority, the store sends and sells nothing. We fence even a payment with no key, since an old copy's merge would otherwise take coins from the latest.
+- `accept` used to date its doubts at once. Now they reach to the next call of the cluster, so the command makes one.
 
 ### Released stores
 
-1. Opening one on a cluster of level 3 looks for marks a last time, since only they can show that it is already old.
-2. It saves its first turn with a new format, which released programs refuse, and advances from 0. Any other copy that is converted later loses that, and is stale.
-3. It leaves two last marks, so that a copy under a released program goes stale as it does today. That holds for 35 days at most, and only for a copy that looks.
+Until its first turn, a store looks for marks as before. It then leaves two last marks, and saves that turn with a first row that every earlier release refuses. A store that this release makes has that row from the start, and never meets a mark.
+**The wallet refuses to pay below level 3,** so only one fence is kept. The looks, the owed marks and their timing are deleted.
 
-A stale store converts when it is accepted. A store with no mirror stays unfenced, as a trial. Two stores of one phrase become rivals, as they are today.
-
-## What it deletes
-
-`wallet/{fence,looks,salemark,slowmarks,uptime}.go`, and `kv/{seen,heirs,current}.go` with the cache directory and its notes: about 1,300 lines. Half of `marks.go` stays for the conversion.
-**They can go only if the new wallet refuses to pay below level 3,** so that banks upgrade after the cluster is finalised. Otherwise both fences must be kept until no such cluster is left. **We have decided on the refusal,** since a released wallet keeps working meanwhile. The changelog will give that step.
+The notes in the cache directory and beside the mirror stay, though the first design deleted them. They show an old copy with no cluster at hand, guard a store until it is converted, and name the mirror that still has the lost history.
 
 ## What it does not mend
 
 - A fence shows that history is lost, and does not bring it back. Change that only the lost copy knew is still lost.
 - After `accept`, a forgotten key pays again if its caller dates it afresh ([1011](bugs/1011-key-dated-afresh.md)). Only a log that is not lost prevents that.
-- Two copies of one running machine, with the same random bytes and the same calls, make the same turns. They send the same payments, but each reports the sale.
 - Reads with no cluster show whatever the copy has.
+- [4801](bugs/4801-limits-of-turns.md) has the rest.
 
-## A second reader's attack
+## A second reader's attack on the first design
 
 2027-01-10. By argument alone. The core holds: with honest answers and no restore, we found no two copies that both win. Histories 1 to 5 need a change to the design. T4 is turn 4, and so on.
 

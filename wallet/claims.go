@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
@@ -49,6 +50,18 @@ func (s *Store) MayLackClaims(since time.Time) (may bool, _ error) {
 		return nil
 	})
 	return may, err
+}
+
+// ClaimTurn returns a claim that goes with those of [Store.Claims], and keeps older copies of the store from going on after the restore.
+// It is zero if the store has had no turn, or has lost its last.
+func (s *Store) ClaimTurn() (claim client.Claim, _ error) {
+	err := s.db.View(func(tx *kv.Tx) error {
+		if last := turnRowIn(tx); last.To.Epoch != 0 && !fenceRowIn(tx).isBeaten() {
+			claim.Turn = turn.Advance{From: last.From, To: last.To}.Sign(s.fence.key).Encode()
+		}
+		return nil
+	})
+	return claim, err
 }
 
 // Claims returns some of the payments that a restore of the cluster may need: those of every owner that are confirmed or pending, and expire

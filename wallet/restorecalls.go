@@ -24,8 +24,12 @@ func (h handler) claims(_ context.Context, in *walletapi.ClaimsRequest) (*wallet
 	if err != nil {
 		return nil, err
 	}
+	last, err := h.store.ClaimTurn()
+	if err != nil {
+		return nil, err
+	}
 	claims, next, err := h.store.Claims(in.Since.AsTime(), in.Cursor)
-	return &walletapi.ClaimsResponse{Next: next, MayLack: &mayLack, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
+	return &walletapi.ClaimsResponse{Next: next, MayLack: &mayLack, Turn: last.Turn, Claims: mapAll(claims, func(c client.Claim) *walletapi.Claim {
 		return &walletapi.Claim{Payment: c.Payment, Unanswered: c.Unanswered}
 	})}, err
 }
@@ -36,6 +40,12 @@ func (r *Remote) Claims(since time.Time, cursor string) (claims []client.Claim, 
 	return mapAll(out.GetClaims(), func(c *walletapi.Claim) client.Claim {
 		return client.Claim{Payment: c.Payment, Unanswered: c.Unanswered}
 	}), out.GetNext(), err
+}
+
+// ClaimTurn is [Store.ClaimTurn].
+func (r *Remote) ClaimTurn() (client.Claim, error) {
+	out, err := get[walletapi.ClaimsResponse](r, "Claims", &walletapi.ClaimsRequest{Since: timestamppb.Now()})
+	return client.Claim{Turn: out.GetTurn()}, err
 }
 
 // MayLackClaims is [Store.MayLackClaims].

@@ -40,7 +40,15 @@ func (r *turnRow) fields(p *packer) {
 	}
 }
 
+func turnRowIn(tx *kv.Tx) (r turnRow) {
+	if row := tx.Get(turnKey); row != nil {
+		unpack(row, r.fields)
+	}
+	return r
+}
+
 type rounds struct {
+	key     ed25519.PrivateKey
 	noTurns atomic.Bool // the cluster was below their level, when it last answered
 
 	mu      sync.Mutex
@@ -48,7 +56,6 @@ type rounds struct {
 	running bool
 
 	// These belong to the round that is running.
-	key   ed25519.PrivateKey
 	saved turnRow
 	won   bool // this process has heard so of saved.To
 }
@@ -72,9 +79,7 @@ func (s *Store) loadFence(tx *kv.Tx) {
 	f := s.fence
 	f.row.Store(fenceRowIn(tx))
 	f.key = ed25519.NewKeyFromSeed(s.seed.derive("turn", s.genesis.Network.String()))
-	if row := tx.Get(turnKey); row != nil {
-		unpack(row, f.saved.fields)
-	}
+	f.saved = turnRowIn(tx)
 	f.owed.Store(f.saved.To.Revoked != f.row.Load().RevokedTokens || len(f.row.Load().Revoked) > 0)
 }
 

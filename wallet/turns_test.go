@@ -333,6 +333,19 @@ func TestAfterARestoreOfTheClusterOnlyTheLatestCopyGoesOn(t *testing.T) {
 	wantErrorIs(t, sell(inTheGap()), wallet.ErrDoubtful)
 }
 
+func TestOnlyACopyThatHasNotLostClaimsItsTurn(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.keepBusy(t, l)
+	old := w.snapshot(t)()
+	w.keepBusy(t, l)
+	if answer := must(l.Advance(t.Context(), must(w.store.ClaimTurn()).Turn)); answer.Verdict != turn.Won {
+		t.Errorf("the cluster calls the claimed turn %+v", answer)
+	}
+	if wantErrorIs(t, old.Check(t.Context(), l), wallet.ErrStale); must(old.store.ClaimTurn()).Turn != nil {
+		t.Error("the old copy claims a turn")
+	}
+}
+
 // A ledgerOfLevel2 has no turns.
 type ledgerOfLevel2 struct{ *ledger }
 

@@ -3448,7 +3448,9 @@ type ClaimsResponse struct {
 	// Empty if there are no more.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The wallet has lost some of its history, and may lack payments of that time. Tell the operator so.
-	MayLack       *bool `protobuf:"varint,3,opt,name=may_lack,json=mayLack,proto3,oneof" json:"may_lack,omitempty"`
+	MayLack *bool `protobuf:"varint,3,opt,name=may_lack,json=mayLack,proto3,oneof" json:"may_lack,omitempty"`
+	// The store's last turn, signed, for the line "turn" of the file. It is empty if the store has none to claim.
+	Turn          []byte `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3502,6 +3504,13 @@ func (x *ClaimsResponse) GetMayLack() bool {
 		return *x.MayLack
 	}
 	return false
+}
+
+func (x *ClaimsResponse) GetTurn() []byte {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
 }
 
 type Claim struct {
@@ -6075,11 +6084,12 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x03 \x01(\x03R\x0ecallsPerSecond\"Y\n" +
 	"\rClaimsRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x83\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x97\x01\n" +
 	"\x0eClaimsResponse\x120\n" +
 	"\x06claims\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.ClaimR\x06claims\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1e\n" +
-	"\bmay_lack\x18\x03 \x01(\bH\x00R\amayLack\x88\x01\x01B\v\n" +
+	"\bmay_lack\x18\x03 \x01(\bH\x00R\amayLack\x88\x01\x01\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\fR\x04turnB\v\n" +
 	"\t_may_lack\"A\n" +
 	"\x05Claim\x12\x18\n" +
 	"\apayment\x18\x01 \x01(\fR\apayment\x12\x1e\n" +

@@ -126,6 +126,9 @@ func inspectJournal(cmd *cobra.Command, dir string, since time.Time) (whole bool
 
 func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
 	return func(yield func(client.Claim, error) bool) {
+		if !yield(s.ClaimTurn()) {
+			return
+		}
 		for cursor, more := "", true; more; more = cursor != "" {
 			claims, next, err := s.Claims(since, cursor)
 			if cursor = next; err != nil {

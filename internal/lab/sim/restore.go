@@ -200,6 +200,9 @@ func (d *disaster) input(survivors map[backup.Group][]*restoring.Survivor) resto
 			claimed = append(claimed, claims.Claim{Payment: p.Raw, Unanswered: !confirmed && d.claims == claimTruly})
 		}
 	}
+	if d.claims != claimNothing {
+		claimed = append(claimed, d.stores.claims()...)
+	}
 	in.Claims = []restoring.ClaimFile{{Provider: "default", Read: func(take func(claims.Claim) error) (err error) {
 		for _, claim := range claimed {
 			err = cmp.Or(err, take(claim))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol/release"
+	"kestrel.example/kestrel/internal/provider/claims"
 	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
@@ -32,6 +33,7 @@ type store struct {
 	key     ed25519.PrivateKey
 	hasTwin bool
 	latest  turn.Turn // that any copy has been told it won
+	claimed bool      // that, in a restore
 }
 
 // startStores does nothing in a run that stays below the level that has turns.
@@ -118,6 +120,14 @@ func (s *stores) stop() (done func() bool) {
 	return func() bool { return s.busy == 0 }
 }
 
+// claims returns the latest turn of each store.
+func (s *stores) claims() (all []claims.Claim) {
+	for _, st := range s.all {
+		st.claimed, all = true, append(all, claims.Claim{Turn: turn.Advance{To: st.latest}.Sign(st.key).Encode()})
+	}
+	return all
+}
+
 // checkRestored has each store that has no twin go on in a restored cluster. Whichever of its turns came back, it must win.
 func (s *stores) checkRestored(r *run) {
 	all := s.all
@@ -128,17 +138,21 @@ func (s *stores) checkRestored(r *run) {
 		}
 		a := turn.Advance{From: st.latest, To: st.latest}
 		a.From.Number, a.To.Number = a.From.Number+2, a.To.Number+3 // it may have won a turn of which it never heard
-		ask := func() turn.Answer {
+		ask := func(a turn.Advance) turn.Answer {
 			return insist(r, []turn.Signed{a.Sign(st.key)}, func(a turn.Answer) bool { return a.Verdict != turn.Unknown },
 				func(d *dispatch.Dispatcher, signed []turn.Signed, reply func(int, turn.Answer)) {
 					d.Advance(signed[0], func(a turn.Answer) { reply(0, a) })
 				})[0]
 		}
-		answer := ask()
+		answer := ask(a)
 		if answer.Verdict == turn.Restored {
 			r.reach(restoredTurnPath)
 			a.Restore = answer.Restore
-			answer = ask()
+			older := turn.Advance{From: turn.Turn{Epoch: 1, Number: st.latest.Number - 1}, To: turn.Turn{Epoch: 1, Number: st.latest.Number}, Restore: a.Restore}
+			if st.claimed && ask(older).Verdict != turn.Lost {
+				r.violate("after the restore, a copy from before the turn that its store claimed did not lose")
+			}
+			answer = ask(a)
 		}
 		if answer.Verdict != turn.Won {
 			r.violate("after the restore, the latest copy of a store was told %+v", answer)

@@ -91,7 +91,7 @@ func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 		var reading errgroup.Group
 		reading.SetLimit(runtime.GOMAXPROCS(0))
 		for _, file := range w.Claims {
-			reading.Go(func() error { return file.deal(ctx, lots) })
+			reading.Go(func() error { return w.deal(ctx, file, lots) })
 		}
 		return reading.Wait()
 	})
@@ -124,9 +124,12 @@ func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 	return slices.SortedFunc(maps.Values(byID), func(a, b *claim) int { return slices.Compare(a.id[:], b.id[:]) }), err
 }
 
-func (f ClaimFile) deal(ctx context.Context, to chan<- lot) error {
+func (w *Ledger) deal(ctx context.Context, f ClaimFile, to chan<- lot) error {
 	l := lot{provider: f.Provider}
 	if err := f.Read(func(c claims.Claim) (err error) {
+		if c.Turn != nil && w.takeClaimedTurn(c.Turn) { // or else it is counted, as an invalid payment
+			return nil
+		}
 		if l.payments, l.unanswered = append(l.payments, c.Payment), append(l.unanswered, c.Unanswered); len(l.payments) == claimsAtOnce {
 			err, l = send(ctx, to, l), lot{provider: f.Provider}
 		}

@@ -72,7 +72,7 @@ type Ledger struct {
 
 	mu      sync.Mutex
 	closers []func()
-	turns   []turn.Held // as the end of each shard's log has them
+	turns   []turn.Held // from the end of each shard's log, and from claims
 }
 
 // NewLedger returns one that has yet to be worked out. The caller closes it.

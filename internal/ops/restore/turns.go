@@ -13,6 +13,16 @@ func (w *Ledger) noteTurns(turns []turn.Held) {
 	w.turns = append(w.turns, turns...)
 }
 
+// takeClaimedTurn reports whether a store has signed the advance. Its turn may be later than the backup's.
+func (w *Ledger) takeClaimedTurn(raw []byte) bool {
+	signed, err := turn.Decode(raw)
+	if err != nil || signed.Verify() != nil {
+		return false
+	}
+	w.noteTurns([]turn.Held{{Key: signed.Key, Turn: signed.To}})
+	return true
+}
+
 // restoredTurns names this restore by its log time, so that each store may skip the turns that it has won since the backup.
 func (w *Ledger) restoredTurns() []turn.Held {
 	turns := slices.Clone(w.turns)

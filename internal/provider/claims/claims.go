@@ -5,6 +5,7 @@
 //	kestrel claims 1 NETWORK
 //	covers SINCE WRITTEN           which may be left out
 //	confirmed PAYMENT              or "unanswered PAYMENT", any number of times
+//	turn ADVANCE                   for each wallet's store, if any
 //	signed CERTIFICATE SIGNATURE
 //
 // The network is in hexadecimal, the two times are in Unix seconds, and the other values in base64. The signature is ECDSA, in ASN.1, by the key of
@@ -36,6 +37,8 @@ import (
 const (
 	covers, confirmed, unanswered, signed = "covers", "confirmed", "unanswered", "signed"
 
+	turnOfStore = "turn"
+
 	maxLineBytes = 2 * money.MaxPaymentBytes
 )
 
@@ -45,6 +48,8 @@ type Claim struct {
 	// Unanswered says that the provider had no final answer, rather than a confirmation.
 	// Such a payment is restored only if the logs prove it, or a confirmed one has spent its output.
 	Unanswered bool
+	// Turn is set in place of Payment. It is a store's last signed advance, which keeps its older copies from going on after the restore.
+	Turn []byte
 }
 
 // A Period is that of which a file has all of its writer's payments, in Unix seconds. The zero value says nothing.
@@ -60,7 +65,7 @@ type File struct {
 
 func heading(network money.Network) []byte { return fmt.Appendf(nil, "kestrel claims 1 %s", network) }
 
-// Write writes a file, and returns how many claims it has.
+// Write writes a file, and returns how many payments it claims.
 func Write(w io.Writer, network money.Network, period Period, credential tls.Certificate, claims iter.Seq2[Claim, error]) (count int, _ error) {
 	key, canSign := credential.PrivateKey.(crypto.Signer)
 	if !canSign || len(credential.Certificate) == 0 {
@@ -76,6 +81,9 @@ func Write(w io.Writer, network money.Network, period Period, credential tls.Cer
 	for claim, err := range claims {
 		if err != nil {
 			return count, err
+		} else if len(claim.Turn) > 0 {
+			fmt.Fprintln(out, turnOfStore, base64.StdEncoding.EncodeToString(claim.Turn))
+			continue
 		} else if len(claim.Payment) == 0 || len(claim.Payment) > money.MaxPaymentBytes {
 			continue // no cluster has confirmed it
 		}
@@ -123,7 +131,12 @@ func Read(r io.Reader, network money.Network, take func(Claim) error) (f File, _
 		case string(word) == confirmed || string(word) == unanswered:
 			var payment []byte
 			if payment, err = base64.StdEncoding.AppendDecode(nil, rest); err == nil {
-				err = take(Claim{payment, string(word) == unanswered})
+				err = take(Claim{Payment: payment, Unanswered: string(word) == unanswered})
+			}
+		case string(word) == turnOfStore:
+			var advance []byte
+			if advance, err = base64.StdEncoding.AppendDecode(nil, rest); err == nil {
+				err = take(Claim{Turn: advance})
 			}
 		default:
 			err = errors.New("it is neither a claim nor the signature")

@@ -11,13 +11,15 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-var listed = []Claim{{Payment: []byte("one")}, {Payment: []byte("two"), Unanswered: true}}
+var listed = []Claim{{Payment: []byte("one")}, {Payment: []byte("two"), Unanswered: true}, {Turn: []byte("three")}}
 
 func signedFile(t testing.TB) string {
 	authority, _ := pki.NewAuthority("test")
 	credential, _ := authority.Issue(protocol.Provider, "bank")
 	var file strings.Builder
-	if _, err := Write(&file, money.Network{1}, Period{5, 9}, credential.ClientConfig().Certificates[0], func(yield func(Claim, error) bool) { _ = yield(listed[0], nil) && yield(listed[1], nil) }); err != nil {
+	if _, err := Write(&file, money.Network{1}, Period{5, 9}, credential.ClientConfig().Certificates[0], func(yield func(Claim, error) bool) {
+		_ = yield(listed[0], nil) && yield(listed[1], nil) && yield(listed[2], nil)
+	}); err != nil {
 		t.Fatal(err)
 	}
 	return file.String()
