@@ -286,7 +286,9 @@ func (a account) count(table byte, coins int, value uint64) {
 		case alarms && b.Stale == NotStale:
 			b.Stale = CoinsMissing
 		case b.Missing == 0 && b.Stale == CoinsMissing:
-			b.Stale = NotStale
+			if b.Stale = NotStale; fenceRowIn(a.tx).isBeaten() {
+				b.Stale = OldCopy
+			}
 		}
 	})
 }

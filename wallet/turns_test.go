@@ -224,6 +224,18 @@ func TestWhatAnAcceptedCopySavesBeforeItTakesOverIsNeverSent(t *testing.T) {
 	})
 }
 
+// The coins come back, as after a restore of the cluster.
+func TestACopyThatHasLostStaysStaleThoughItsCoinsAreFound(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+	twin, coins := w.snapshot(t)(), maps.Clone(l.unspent)
+	clear(l.unspent)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+	maps.Copy(l.unspent, coins)
+	twin.keepBusy(t, l)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+}
+
 func TestAnAcceptanceIsGoodOnce(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
 	heir := w.snapshot(t)()
