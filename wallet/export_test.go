@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 
 	"kestrel.example/kestrel/api/walletapi"
-	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // SetNonces replaces the source of payments' nonces, until a test ends.
@@ -37,13 +35,9 @@ func (w *Wallet) ForgetDigest(r Receipt) error {
 // SendNoMarks is for a test whose cluster must be called from one goroutine.
 func (s *Store) SendNoMarks() { s.fenced = false }
 
-// AsOf1952eb96 makes a store that has taken no turn one that that release has just made.
-func (s *Store) AsOf1952eb96() error {
-	return s.db.Update(func(tx *kv.Tx) error {
-		save(tx, []byte{genesisTable}, s.genesis)
-		s.fence.change(tx, func(row *fenceRow) { row.marksRow = marksRow{Made: time.Now().Unix(), Uptime: hostUptime()} })
-		return nil
-	})
+// SkipMarks lets a test of turns begin with a store that is converted.
+func (s *Store) SkipMarks() error {
+	return s.changeFence(func(row *fenceRow) { row.marksRow = marksRow{NoMarks: true} })
 }
 
 // ForgetMarks makes a store that has taken no turn one that 1bac1a95 wrote.
@@ -51,7 +45,9 @@ func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) {
 
 // LeaveMarks does what 1952eb96 did after a sale.
 func (s *Store) LeaveMarks(ctx context.Context, c Cluster) error {
-	return errors.Join(s.lookForMarks(ctx, c), s.leaveLastMarks(ctx, c))
+	unseen := s.lookForMarks(ctx, c)
+	_, err := s.leaveMarks(ctx, c)
+	return errors.Join(unseen, err)
 }
 
 // LookAsOf1952eb96 makes a store stale if that release would find a later copy's marks.

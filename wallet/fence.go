@@ -39,7 +39,7 @@ const (
 
 var (
 	errUnchecked = errors.New("the cluster has yet to say whether this wallet is an old copy: try again")
-	errNoTurns   = errors.New(`this wallet pays and sells only on a cluster of level 3: ask its operator to run "kestrel upgrade finalise", and use your earlier release until then`)
+	errNoTurns   = errors.New(`this wallet has taken turns, which need a cluster of level 3: ask its operator to run "kestrel upgrade finalise"`)
 )
 
 // fenceRow is the row of fenceTable.
@@ -143,13 +143,6 @@ func (w *Wallet) maySend(ctx context.Context, c Cluster, saved money.Ref) error 
 
 // look asks whether another copy has gone further, and if so makes every wallet stale. It changes nothing at the cluster, unless the store has been accepted.
 func (s *Store) look(ctx context.Context, c Cluster) error {
-	if err := s.lookForTurns(ctx, c); !errors.Is(err, errNoTurns) { // on such a cluster it has looked for marks
-		return err
-	}
-	return nil
-}
-
-func (s *Store) lookForTurns(ctx context.Context, c Cluster) error {
 	if !s.fenced {
 		return nil
 	} else if s.fence.row.Load().NoMarks { // or else it may be long, and goes as far as the caller lets it
@@ -175,7 +168,7 @@ func (s *Store) hasLooked() bool { return !s.fenced || s.fence.lookedAt.Load() !
 // needsLook reports whether a call that is about to save a payment or a sale should look first. Its turn would
 // be safe without that. But a store that has yet to learn that it is stale, or to take over, could then only leave it in doubt.
 func (s *Store) needsLook() bool {
-	return !s.hasLooked() || s.isTakingOver() || s.fence.noTurns.Load()
+	return !s.hasLooked() || s.isTakingOver()
 }
 
 func (s *Store) isTakingOver() bool {
@@ -187,7 +180,7 @@ func (s *Store) lookBeforeSelling(ctx context.Context, c Cluster) error {
 	if !s.needsLook() {
 		return nil
 	}
-	return s.lookForTurns(ctx, c)
+	return s.look(ctx, c)
 }
 
 // lookBeforePaying lets a payment be saved even in an outage. [Wallet.maySend] then holds it back.
@@ -199,7 +192,7 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 	}
 	ctx, cancel := briefly(ctx, lookPatience)
 	defer cancel()
-	if err := w.store.lookForTurns(ctx, c); errors.Is(err, errNoTurns) {
+	if err := w.store.look(ctx, c); errors.Is(err, errNoTurns) {
 		return err
 	}
 	return nil
@@ -339,7 +332,7 @@ func (s *Store) keepFence(ctx context.Context, c Cluster, report func(error)) {
 			ctx, cancel := context.WithTimeout(ctx, maintainTimeout)
 			err = s.look(ctx, c)
 			cancel()
-		} else if !s.fence.noTurns.Load() {
+		} else {
 			err = s.SendOwedMarks(ctx, c)
 		}
 		report(err)

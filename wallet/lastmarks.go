@@ -11,22 +11,24 @@ import (
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
-// Release 1952eb96 left [marks] at the cluster in place of turns. A store that an earlier release can have used is converted by its first turn.
+// Release 1952eb96 left [marks] at the cluster in place of turns. They detect a copy, but do not exclude one that runs at the same moment.
+// A store uses them until its first turn, which converts it.
 //
 //   - Until then every round looks for marks, since only they can show that it is already an old copy.
-//   - It then leaves two last marks, so that a copy which that release still runs goes stale. That copy may have saved the number of one, and not sent it.
-//   - Its first turn is saved with a row that every earlier release refuses.
+//   - A round that is to take a turn first leaves two marks, so that a copy which is not converted goes stale. That copy may have saved the number of one, and not sent it.
+//   - Below level 3 those marks stand in for the turn.
+//   - The first turn is saved with a row that every earlier release refuses.
 
 const (
 	// maxLookSteps bounds a look, in steps between marks. With the default window it is 35 days.
 	// A store that has no [fenceRow] looks back to clockErrorSteps before its last line, which is a day.
 	maxLookSteps, clockErrorSteps = 35 * 576, 576
-	lastMarks                     = 2
+	marksPerRound                 = 2
 )
 
 // marksRow is the part of a [fenceRow] that concerns marks.
 type marksRow struct {
-	// NoMarks says that the store is converted, or that no earlier release could ever open it. The rest is then zero.
+	// NoMarks says that the store is converted. The rest is then zero.
 	NoMarks bool `json:"no_marks,omitempty"`
 	// Outrun says that a later copy's marks have been found.
 	Outrun bool `json:"outrun,omitempty"`
@@ -45,7 +47,7 @@ type marksSeen struct {
 }
 
 // IsLookGoingOn reports whether the cluster is answering a [Store.LookForLaterCopy] that is too long for one call.
-// Only a store of an earlier release needs such a look, after idle weeks.
+// Only a store that has had no turn needs such a look, after idle weeks.
 func (s *Store) IsLookGoingOn() bool {
 	const lately = 30 * time.Second
 	return !s.hasLooked() && isWithin(lately, s.fence.answeredAt.Load())
@@ -119,11 +121,11 @@ func (s *Store) noteMarks(ctx context.Context, m marks, seen sighting) error {
 	})
 }
 
-// leaveLastMarks follows a look for marks. It fails if this host's clock has cut that look short.
-func (s *Store) leaveLastMarks(ctx context.Context, c Cluster) error {
+// leaveMarks follows a look for marks, and reports whether it has met no other copy's. It fails if this host's clock has cut that look short.
+func (s *Store) leaveMarks(ctx context.Context, c Cluster) (alone bool, _ error) {
 	row := s.fence.row.Load()
 	if row.NoMarks {
-		return nil
+		return true, nil
 	}
 	m := s.marksAt(c)
 	at := m.lookFrom(row)
@@ -131,7 +133,7 @@ func (s *Store) leaveLastMarks(ctx context.Context, c Cluster) error {
 		at = markPlace{Expiry: expiry}
 	}
 	if err := m.checkNotEarly(ctx, at.Expiry); err != nil {
-		return err
+		return false, err
 	}
 	// Revocations go first, since a copy asks about them once it has found a numbered mark.
 	revocations := mapAll(row.Revoked, func(hash []byte) markName { return revoking(hash, at.Expiry) })
@@ -142,14 +144,32 @@ func (s *Store) leaveLastMarks(ctx context.Context, c Cluster) error {
 		}
 		return m.leave(ctx, t, slices.Concat(revocations, lacking)...)
 	})
-	for i := 0; i < lastMarks && err == nil; i++ {
+	for i := 0; i < marksPerRound && err == nil; i++ {
+		if i > 0 { // the mark before may have been held up, while another copy sent that and the next
+			if err := s.lookForMarks(ctx, c); err != nil || s.fence.row.Load().Next != at {
+				return false, err
+			}
+		}
 		name := numbered(at)
 		at.Number++
 		if err = s.changeFence(func(row *fenceRow) { row.Next = at }); err == nil {
 			err = forBothTwins(ctx, func(ctx context.Context, t twin) error { return m.leave(ctx, t, name) })
 		}
 	}
-	return err
+	return err == nil, err
+}
+
+// finishWithMarks saves what a turn would have, once marks have stood in for it. They have told of so many revocations.
+func (s *Store) finishWithMarks(c Cluster, revoked int) error {
+	row := s.fence.row.Load()
+	if row.Outrun {
+		if err := s.finishTakingOver(c); err != nil {
+			return err
+		}
+	} else if !row.Accepted && revoked == 0 {
+		return nil
+	}
+	return s.changeFence(func(row *fenceRow) { row.Outrun, row.Accepted, row.Revoked = false, false, row.Revoked[revoked:] })
 }
 
 // tooNew stands where an earlier release expects the issuer's address. It refuses the store, and quotes this.

@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -8,21 +9,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/wallet"
 )
 
-// released returns a store as 1952eb96 makes it.
+// released returns a store that has a mirror and has had no turn, which is just as 1952eb96 makes it.
 func released(t *testing.T) testWallet {
-	w := mirrored(t)
-	check(w.store.AsOf1952eb96())
-	return w
+	return createWith(t, phrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
 }
 
 // A copy that an earlier release has left must find a later release's marks.
 func TestMarksKeepTheirBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
-		check(w.store.AsOf1952eb96())
 		sent := func() (ids []string) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -117,4 +116,46 @@ func TestARevocationOfAReleasedStoreReachesItsOldCopy(t *testing.T) {
 			t.Errorf("converted %v: the token is still good", converts)
 		}
 	}
+}
+
+func TestBelowLevel3MarksStandInForTurns(t *testing.T) {
+	l, w := newLedger(), released(t)
+	ctx, c := t.Context(), ledgerOfLevel2{l}
+	sell := func(w testWallet, c wallet.Cluster) error {
+		return errorOf(w.Receive(ctx, c, l.give(w.Address(), 1, 7)[0]))
+	}
+	check(sell(w, c))
+	heir, unconverted := w.snapshot(t)(), w.snapshot(t)()
+	check(heir.Check(ctx, c))
+	must(w.Pay(ctx, c, stranger, 1, wages))
+	wantErrorIs(t, sell(heir, c), wallet.ErrDoubtful)
+	wantErrorIs(t, sell(unconverted, l), wallet.ErrDoubtful)
+	heir.takeOver(t, c)
+	wantErrorIs(t, sell(w, c), wallet.ErrDoubtful)
+	l.elapsed = time.Hour
+	check(sell(heir, c))
+	if check(sell(heir, l)); l.taken.Load() != 1 {
+		t.Errorf("%d turns were taken", l.taken.Load())
+	}
+}
+
+// A heldUp is a cluster of level 2 that keeps every payment waiting until some time.
+type heldUp struct{ ledgerReturning }
+
+func (l heldUp) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	return ledgerOfLevel2{l.ledger}.Advance(ctx, raw)
+}
+
+func TestBelowLevel3AMarkThatIsHeldUpHidesNoOtherCopys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), released(t)
+		twin, sale := w.snapshot(t)(), l.give(w.Address(), 1, 7)[0]
+		var call sync.WaitGroup
+		defer call.Wait()
+		call.Go(func() {
+			wantErrorIs(t, errorOf(w.Receive(ctx, heldUp{ledgerReturning{l, time.Now().Add(4 * time.Second)}}, sale)), wallet.ErrDoubtful)
+		})
+		time.Sleep(2 * time.Second)
+		must(twin.Receive(ctx, ledgerOfLevel2{l}, sale))
+	})
 }

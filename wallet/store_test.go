@@ -18,7 +18,9 @@ import (
 )
 
 func mirrored(t *testing.T) testWallet {
-	return createWith(t, phrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+	w := createWith(t, phrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+	check(w.store.SkipMarks())
+	return w
 }
 
 func restore(t *testing.T, mirror string) testWallet {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
@@ -48,16 +47,16 @@ func turnRowIn(tx *kv.Tx) (r turnRow) {
 }
 
 type rounds struct {
-	key     ed25519.PrivateKey
-	noTurns atomic.Bool // the cluster was below their level, when it last answered
+	key ed25519.PrivateKey
 
 	mu      sync.Mutex
 	next    *round // which calls join
 	running bool
 
 	// These belong to the round that is running.
-	saved turnRow
-	won   bool // this process has heard so of saved.To
+	saved   turnRow
+	won     bool // this process has heard so of saved.To
+	onMarks bool // the cluster is below the level that has turns
 }
 
 // A round runs apart from its callers, so that an impatient one cuts it short for no other.
@@ -80,7 +79,8 @@ func (s *Store) loadFence(tx *kv.Tx) {
 	f.row.Store(fenceRowIn(tx))
 	f.key = ed25519.NewKeyFromSeed(s.seed.derive("turn", s.genesis.Network.String()))
 	f.saved = turnRowIn(tx)
-	f.owed.Store(f.saved.To.Revoked != f.row.Load().RevokedTokens || len(f.row.Load().Revoked) > 0)
+	row := f.row.Load()
+	f.owed.Store(row.NoMarks && row.RevokedTokens != f.saved.To.Revoked || len(row.Revoked) > 0)
 }
 
 // awaitRound waits for one that begins after the call. If it is to take a turn and the store has lost, it gives [ErrStale].
@@ -145,17 +145,27 @@ func (s *Store) runRound(ctx context.Context, c Cluster, takes bool) (won bool, 
 	if row := f.row.Load(); err != nil || !row.Accepted && (!takes || row.isBeaten()) {
 		return false, err
 	}
-	if err := s.leaveLastMarks(ctx, c); err != nil {
-		return false, err
-	}
 	owed := f.owed.Swap(false)
-	if err = s.saveNextTurn(); err == nil {
-		err = s.advance(ctx, c, takes)
-	}
-	if won = err == nil && f.won; owed && !won {
+	if won, err = s.takeNextTurn(ctx, c, takes); owed && !won {
 		f.owed.Store(true)
 	}
 	return won, err
+}
+
+func (s *Store) takeNextTurn(ctx context.Context, c Cluster, insists bool) (won bool, _ error) {
+	f := s.fence
+	revoked := len(f.row.Load().Revoked)
+	if alone, err := s.leaveMarks(ctx, c); err != nil || !alone {
+		return false, err
+	} else if f.onMarks {
+		err = s.finishWithMarks(c, revoked)
+		return err == nil, err
+	}
+	err := s.saveNextTurn()
+	if err == nil {
+		err = s.advance(ctx, c, insists)
+	}
+	return err == nil && f.won, err
 }
 
 // saveNextTurn follows a turn that is won, or else one that is lost by a store that has been accepted since.
@@ -197,8 +207,7 @@ func (s *Store) advance(ctx context.Context, c Cluster, insists bool) error {
 	if err != nil {
 		return passing(errors.Join(errUnchecked, err))
 	}
-	f.noTurns.Store(answer.Verdict == turn.NotInUse && f.saved.To.Epoch == 0)
-	switch answer.Verdict {
+	switch f.onMarks = answer.Verdict == turn.NotInUse; answer.Verdict {
 	case turn.Won:
 		if f.won = !beaten; f.row.Load().TakingOver {
 			err = s.finishTakingOver(c)
@@ -208,11 +217,9 @@ func (s *Store) advance(ctx context.Context, c Cluster, insists bool) error {
 	case turn.Full:
 		return errors.New("the cluster has no room for this wallet's turn: ask its operator to add a shard")
 	case turn.NotInUse:
-		if !f.noTurns.Load() { // it has had turns, so this is no answer to a look
-			return passing(errors.Join(errUnchecked, errors.New(errNoTurns.Error())))
+		if f.row.Load().NoMarks { // as after a restore from before the upgrade
+			return errNoTurns
 		}
-		f.lookedAt.Store(new(time.Now()))
-		return errNoTurns
 	default:
 		return fmt.Errorf("the cluster gave the wallet's turn verdict %d: upgrade this program", answer.Verdict)
 	}

@@ -365,14 +365,11 @@ func (ledgerOfLevel2) Advance(context.Context, []byte) (client.TurnAnswer, error
 	return client.TurnAnswer{Verdict: turn.NotInUse}, nil
 }
 
-func TestBelowLevel3AWalletSaysWhatToDoAndSavesNothing(t *testing.T) {
+func TestAConvertedStoreSaysWhatToDoBelowLevel3(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
-	sale := l.give(w.Address(), 1, 7)[0]
-	for range 2 {
-		wantError(t, errorOf(w.Receive(ctx, ledgerOfLevel2{l}, sale)), "upgrade finalise")
-		wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1)), "upgrade finalise")
-		check(w.Check(ctx, ledgerOfLevel2{l}))
-	}
-	wantSpendable(t, w, 0)
-	must(w.Receive(ctx, l, sale))
+	w.keepBusy(t, l)
+	w = w.snapshot(t)()
+	wantError(t, errorOf(w.Receive(ctx, ledgerOfLevel2{l}, l.give(w.Address(), 1, 7)[0])), "upgrade finalise")
+	wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1)), "upgrade finalise")
+	wantSpendable(t, w, 20)
 }

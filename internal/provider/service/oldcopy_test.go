@@ -88,17 +88,14 @@ func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, os.ErrDeadlineExceeded
 }
 
-func (gone) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+func (gone) Advance(context.Context, []byte) (client.TurnAnswer, error) {
 	return client.TurnAnswer{}, os.ErrDeadlineExceeded
 }
 
-// startAfresh serves a store that has a mirror, and has not looked for a later copy.
-func startAfresh(t *testing.T, c wallet.Cluster) bank { return startMadeBy(t, c, wallet.Create) }
-
-func startMadeBy(t *testing.T, c wallet.Cluster, create func(string, string, money.Network, money.Owner, wallet.Options) (*wallet.Store, error)) bank {
+// startAfresh serves a store that has a mirror, and has not looked for marks.
+func startAfresh(t *testing.T, c wallet.Cluster) bank {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	s := must(create(filepath.Join(must(os.MkdirTemp("", "m")), "w"), wallet.NewPhrase(), money.Network{}, payee, wallet.Options{}))
-	w, listener := must(s.Wallet(wallet.DefaultOwner)), must(Listen("127.0.0.1:0", false))
+	w, listener := must(wallet.OpenOrCreate(filepath.Join(must(os.MkdirTemp("", "m")), "w"), money.Network{}, payee)), must(Listen("127.0.0.1:0", false))
 	var running sync.WaitGroup
 	running.Go(func() {
 		Run(t.Context(), listener, Options{Store: w.Store(), Cluster: c, Log: slog.New(slog.DiscardHandler)})
@@ -139,9 +136,8 @@ func (s *stinting) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Re
 	return s.rejecting.Outcomes(ctx, refs...)
 }
 
-// A store from its phrase alone looks for marks, as one of an earlier release does.
 func TestNoTokenReadsWhileTheClusterIsStillTellingOfRevocations(t *testing.T) {
-	if status, said := startMadeBy(t, &stinting{rejecting: rejecting{later: 30 * 24 * time.Hour}}, wallet.RestoreKeys).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
+	if status, said := startAfresh(t, &stinting{rejecting: rejecting{later: 30 * 24 * time.Hour}}).post("GetOwner", "application/json", strings.NewReader(`{"owner": "default"}`)); status != 503 {
 		t.Errorf("it got %d: %s", status, said)
 	}
 }
