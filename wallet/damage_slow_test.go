@@ -74,6 +74,8 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 		for page := range uint16(len(sound) / os.Getpagesize()) {
 			l, ctx := newLedger(), t.Context()
 			l.unspent, l.outcomes = maps.Clone(target.ledger.unspent), maps.Clone(target.ledger.outcomes)
+			l.turns = target.ledger.turns
+			target.resetTurns(0)
 			damaged, path := filepath.Join(t.TempDir(), "damaged"), filepath.Join(t.TempDir(), "new")
 			check(os.WriteFile(damaged, harm{kind: 5, page: page}.apply(sound, nil), 0o600))
 			s, _, err := wallet.Salvage(path, phrase, damaged, network, issuer, wallet.Options{})
@@ -81,7 +83,12 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 			w.Resume(ctx, onlyOne{l, t, money.Ref{}})
 			wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrStale)
 			wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
-			check(errors.Join(w.Accept(), w.Resume(ctx, l)))
+			check(w.Accept())
+			if err := w.Resume(ctx, l); err != nil { // it has lost its last turn with the page, and so cannot tell that no other copy has gone further
+				wantError(t, err, "an old copy of the wallet made it")
+				l.elapsed = window
+				check(w.Resume(ctx, l))
+			}
 			for i, r := range target.receipts {
 				w.NewRequest(fmt.Sprint(i), 100, time.Now().Add(time.Hour))
 				w.Receive(ctx, l, r)
