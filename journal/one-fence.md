@@ -66,7 +66,7 @@ Marks also told an old copy which callers were revoked, which the first design f
 
 Until its first turn, a store looks for marks as before. It then leaves two last marks, and saves that turn with a first row that every earlier release refuses.
 We first had the wallet refuse to pay below level 3. But the issuer's commands are in the same program as the nodes, so an operator could not have minted while an upgrade could still be rolled back, nor after restoring an old backup.
-The conversion already looks and leaves two marks in one round, so **below level 3 that round stands in for the turn.** It is slower than 1952eb96, and needs both of a mark's coordinators. The hurried marks, the owed ones, and all their timing are deleted.
+The conversion already looks and leaves two marks in one round, so **below level 3 that round stands in for the turn.** It is slower than 1952eb96. The hurried marks, the owed ones, and all their timing are deleted.
 A new store cannot know at which level its copies have run, so it too begins with marks, once.
 
 The notes in the cache directory and beside the mirror stay, though the first design deleted them. They show an old copy with no cluster at hand, guard a store until it is converted, and name the mirror that still has the lost history.

@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -137,7 +138,20 @@ func (s *Store) leaveMarks(ctx context.Context, c Cluster) (alone bool, _ error)
 	}
 	// Revocations go first, since a copy asks about them once it has found a numbered mark.
 	revocations := mapAll(row.Revoked, func(hash []byte) markName { return revoking(hash, at.Expiry) })
-	err := forBothTwins(ctx, func(ctx context.Context, t twin) error {
+	var failed [twins]error // a twin's marks are left in order, so one that has failed is left out from then on
+	forEitherTwin := func(do func(context.Context, twin) error) error {
+		forBothTwins(ctx, func(ctx context.Context, t twin) error {
+			if failed[t] == nil {
+				failed[t] = do(ctx, t)
+			}
+			return failed[t]
+		})
+		if slices.Contains(failed[:], nil) {
+			return nil
+		}
+		return passing(errors.Join(errUnchecked, failed[0]))
+	}
+	err := forEitherTwin(func(ctx context.Context, t twin) error {
 		lacking, err := m.lackingBefore(ctx, t, at)
 		if err != nil {
 			return err
@@ -153,7 +167,7 @@ func (s *Store) leaveMarks(ctx context.Context, c Cluster) (alone bool, _ error)
 		name := numbered(at)
 		at.Number++
 		if err = s.changeFence(func(row *fenceRow) { row.Next = at }); err == nil {
-			err = forBothTwins(ctx, func(ctx context.Context, t twin) error { return m.leave(ctx, t, name) })
+			err = forEitherTwin(func(ctx context.Context, t twin) error { return m.leave(ctx, t, name) })
 		}
 	}
 	return err == nil, err

@@ -159,3 +159,15 @@ func TestBelowLevel3AMarkThatIsHeldUpHidesNoOtherCopys(t *testing.T) {
 		must(twin.Receive(ctx, ledgerOfLevel2{l}, sale))
 	})
 }
+
+func TestAStoreIsConvertedWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
+	for _, away := range [][]int{{0, 1, 2}, {2, 3, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx, w := newLedger(), t.Context(), released(t)
+			old := w.snapshot(t)()
+			must(w.Receive(ctx, ledgerInPart{l, away}, l.give(w.Address(), 1, 7)[0]))
+			check(old.store.LookAsOf1952eb96(ctx, l))
+			wantErrorIs(t, must(old.Balance()).Err(), wallet.ErrStale)
+		})
+	}
+}

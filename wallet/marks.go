@@ -19,7 +19,7 @@ import (
 // can make it or ask about it. Copies of other releases must find it too, so none of its bytes may change.
 //
 // Each mark is sent as two twins, which have different coordinators unless the cluster has only one, and often different shards.
-// Either shows the mark. It is owed until the cluster has both, so a look can do without either coordinator.
+// Either shows the mark. So a store can do without either coordinator.
 type marks struct {
 	cluster  Cluster
 	info     client.Info
