@@ -44,9 +44,15 @@ var costs = map[protocol.Role]cost{
 // sentBytes is what the busiest site sends the others for each payment, whether or not two are lost.
 var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 
-// GroupRate is the most payments a second for each group of a kind, however large the hosts. A replica's
-// logic runs on one goroutine, and this is about half of what that can do, so that a backlog soon clears.
-const GroupRate = 100_000
+// CoordinatorRate and ShardRate are the most payments a second for each group, however large the hosts. A replica's logic runs
+// on one goroutine, and these take under half of its time, so a backlog soon clears and a machine that has half its time keeps up.
+const CoordinatorRate, ShardRate = 150_000, 200_000
+
+// A shard replica's memory limit is UsualShardBytes, or LargeShardBytes if the hosts have room for that. Larger shards
+// would save more groups, but each takes longer to load, to rebuild and to audit. See journal/columns-on-the-wire.md.
+const UsualShardBytes, LargeShardBytes = 8 * gib, 16 * gib
+
+var groupRates = map[protocol.Role]int{protocol.Coordinator: CoordinatorRate, protocol.Shard: ShardRate}
 
 const (
 	// The peak may take coresShare of a host's cores, and linkShare of a site's link. The rest is for the backlog of a failover.
@@ -126,12 +132,44 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	return layout, n.check(layout, leaders, hosts)
 }
 
+// ShardMemory returns the limit to give each shard replica. It is the large one only if that saves a group, and
+// every host could hold its shards at that limit beside its other nodes. A shard refuses coins at its limit, and not at its host's.
+func (n Need) ShardMemory(layout protocol.Layout, leaders Leaders, hosts []Host) int64 {
+	n.ShardMemoryBytes = UsualShardBytes
+	usual, _ := n.Layout(layout, leaders, hosts)
+	n.ShardMemoryBytes = LargeShardBytes
+	large, err := n.Layout(layout, leaders, hosts)
+	if err != nil || large.Shards >= usual.Shards {
+		return UsualShardBytes
+	}
+	nodes, err := leaders.Place(large, hosts, DefaultBasePort)
+	if err != nil {
+		return UsualShardBytes
+	}
+	byHost := map[string]float64{}
+	for node, endpoint := range nodes {
+		bytes := n.bytes(large, node.Role)
+		if node.Role == protocol.Shard {
+			bytes = LargeShardBytes
+		}
+		if byHost[endpoint.Host] += bytes; byHost[endpoint.Host] > float64(n.HostMemoryBytes) {
+			return UsualShardBytes
+		}
+	}
+	return LargeShardBytes
+}
+
 func roundUp(x float64) int { return int(math.Ceil(x)) }
 
 // groups returns how many groups of a role carry the rate, if no replica may need more than a host has.
 func (n Need) groups(role protocol.Role) int {
 	spare := coresShare*(float64(n.HostCores)-costs[role].auditCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
-	return roundUp(float64(n.PaymentsPerSecond) / min(GroupRate, spare*1e6/n.micros(role)))
+	return roundUp(float64(n.PaymentsPerSecond) / min(float64(groupRates[role]), spare*1e6/n.micros(role)))
+}
+
+// leastGroups is [Need.groups] for hosts of any size.
+func (n Need) leastGroups(role protocol.Role) int {
+	return roundUp(float64(n.PaymentsPerSecond) / float64(groupRates[role]))
 }
 
 // validators returns how many each site should have: one on each host that may run one, so that they share the work
@@ -198,8 +236,8 @@ func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error
 		return fmt.Errorf("%d payments a second need %d Mbit/s from a site with gathered leaders, or %d with spread ones, and a site can send %d",
 			n.PaymentsPerSecond, n.mbit(Gathered), n.mbit(Spread), n.SiteMbit)
 	}
-	if least := roundUp(float64(n.PaymentsPerSecond) / GroupRate); min(layout.Coordinators, layout.Shards) < least {
-		return fmt.Errorf("%d payments a second need at least %d coordinators and as many shards", n.PaymentsPerSecond, least)
+	if coordinators, shards := n.leastGroups(protocol.Coordinator), n.leastGroups(protocol.Shard); layout.Coordinators < coordinators || layout.Shards < shards {
+		return fmt.Errorf("%d payments a second need at least %d coordinators and %d shards", n.PaymentsPerSecond, coordinators, shards)
 	}
 	if bytes := n.bytes(layout, protocol.Shard); n.ShardMemoryBytes > 0 && bytes > float64(n.ShardMemoryBytes) {
 		return fmt.Errorf("each of %d shards needs %.1f GiB for %d coins, and may use %d", layout.Shards, bytes/gib, n.Coins, n.ShardMemoryBytes/gib)
