@@ -21,6 +21,7 @@ func (w *Wallet) Controls() (Controls, error) { return read(w, account.controls)
 
 // ChangeControls returns them as they then stand.
 func (w *Wallet) ChangeControls(change func(*Controls)) (now Controls, _ error) {
+	defer w.store.fence.owed.Store(true) // so that a copy which lacks them is stale
 	err := w.update(func(a account) error {
 		o, _ := a.owner()
 		change(&o.Controls)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,14 @@ func wantAClient(t *testing.T, commit string) {
 	released.run("issuer", "recover", "--wallet", "heir.wallet")
 	released.run("mint", "4", "--wallet", "heir.wallet", "--trial-key", "offline/issuer-1.key", "--trial-key", "offline/issuer-2.key")
 	released.wantAudit(700+4, 9)
+
+	// A store that has taken a turn is refused, and not harmed, by a release that would pay without one.
+	today := todays(t, released.dir)
+	today.wallet("stall", "pay", today.wallet("heir", "address").Address, "1")
+	if _, err := released.try("", "wallet", "balance", "--wallet", "stall.wallet"); err == nil || !strings.Contains(err.Error(), "upgrade this program") {
+		t.Errorf("the release gives %v", err)
+	}
+	today.wantBalance("stall", "default", 30+20-1)
 }
 
 func TestTheSecondReleaseIsUpgradedOneSiteAtATime(t *testing.T) {
