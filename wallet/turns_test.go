@@ -224,6 +224,18 @@ func TestWhatAnAcceptedCopySavesBeforeItTakesOverIsNeverSent(t *testing.T) {
 	})
 }
 
+// The coins come back, as after a restore of the cluster.
+func TestACopyThatHasLostStaysStaleThoughItsCoinsAreFound(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 9))
+	twin, coins := w.snapshot(t)(), maps.Clone(l.unspent)
+	clear(l.unspent)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+	maps.Copy(l.unspent, coins)
+	twin.keepBusy(t, l)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+}
+
 func TestAnAcceptanceIsGoodOnce(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
 	heir := w.snapshot(t)()
@@ -333,6 +345,19 @@ func TestAfterARestoreOfTheClusterOnlyTheLatestCopyGoesOn(t *testing.T) {
 	wantErrorIs(t, sell(inTheGap()), wallet.ErrDoubtful)
 }
 
+func TestOnlyACopyThatHasNotLostClaimsItsTurn(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.keepBusy(t, l)
+	old := w.snapshot(t)()
+	w.keepBusy(t, l)
+	if answer := must(l.Advance(t.Context(), must(w.store.ClaimTurn()).Turn)); answer.Verdict != turn.Won {
+		t.Errorf("the cluster calls the claimed turn %+v", answer)
+	}
+	if wantErrorIs(t, old.Check(t.Context(), l), wallet.ErrStale); must(old.store.ClaimTurn()).Turn != nil {
+		t.Error("the old copy claims a turn")
+	}
+}
+
 // A ledgerOfLevel2 has no turns.
 type ledgerOfLevel2 struct{ *ledger }
 
@@ -340,14 +365,11 @@ func (ledgerOfLevel2) Advance(context.Context, []byte) (client.TurnAnswer, error
 	return client.TurnAnswer{Verdict: turn.NotInUse}, nil
 }
 
-func TestBelowLevel3AWalletSaysWhatToDoAndSavesNothing(t *testing.T) {
+func TestAConvertedStoreSaysWhatToDoBelowLevel3(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
-	sale := l.give(w.Address(), 1, 7)[0]
-	for range 2 {
-		wantError(t, errorOf(w.Receive(ctx, ledgerOfLevel2{l}, sale)), "upgrade finalise")
-		wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1)), "upgrade finalise")
-		check(w.Check(ctx, ledgerOfLevel2{l}))
-	}
-	wantSpendable(t, w, 0)
-	must(w.Receive(ctx, l, sale))
+	w.keepBusy(t, l)
+	w = w.snapshot(t)()
+	wantError(t, errorOf(w.Receive(ctx, ledgerOfLevel2{l}, l.give(w.Address(), 1, 7)[0])), "upgrade finalise")
+	wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1)), "upgrade finalise")
+	wantSpendable(t, w, 20)
 }

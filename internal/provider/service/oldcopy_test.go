@@ -88,7 +88,7 @@ func (gone) Outcomes(context.Context, ...money.Ref) ([]client.Result, error) {
 	return nil, os.ErrDeadlineExceeded
 }
 
-func (gone) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+func (gone) Advance(context.Context, []byte) (client.TurnAnswer, error) {
 	return client.TurnAnswer{}, os.ErrDeadlineExceeded
 }
 
