@@ -34,4 +34,4 @@ One run each, with the cluster, the banks and the load on three cores of a busy 
 
 ## What stands in the way of 20,000 a second
 
-Those three cores were the limit afterwards. With more, 2,048 posts of a second each are. Only posts that carry many receipts, and a shorter wait at the payee, can pass that.
+Those three cores were the limit afterwards. With more, 2,048 posts of a second each are. Only posts that carry many receipts, and a shorter wait at the payee, can pass that. Providers now [get such posts](delivery.md).
