@@ -246,10 +246,10 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	}
 	var repeated, seemsUnpaid bool
 	named := key.Name != "" || d != nil
-	if err := w.lookBeforePaying(ctx, c, func(a account) bool { return a.mayPayAfresh(key, d) }); err != nil && named {
-		return Payment{}, maybePaid(err)
-	} else if err != nil {
-		return Payment{}, err
+	if named {
+		if err := w.lookBeforePaying(ctx, c, func(a account) bool { return a.mayPayAfresh(key, d) }); err != nil {
+			return Payment{}, maybePaid(err)
+		}
 	}
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
 		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {

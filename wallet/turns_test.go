@@ -370,6 +370,6 @@ func TestAConvertedStoreSaysWhatToDoBelowLevel3(t *testing.T) {
 	w.keepBusy(t, l)
 	w = w.snapshot(t)()
 	wantError(t, errorOf(w.Receive(ctx, ledgerOfLevel2{l}, l.give(w.Address(), 1, 7)[0])), "upgrade finalise")
-	wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1)), "upgrade finalise")
+	wantError(t, errorOf(w.Pay(ctx, ledgerOfLevel2{l}, stranger, 1, wages)), "upgrade finalise")
 	wantSpendable(t, w, 20)
 }
