@@ -29,7 +29,7 @@ type gain struct {
 	at    time.Duration
 }
 
-// observeSelf notes whether we are catching up, or slow.
+// observeSelf notes whether we are catching up, or slow, or have had a sample delivered.
 func (s *verdict) observeSelf() {
 	v, last := s.view, &s.lastLeader
 	leader := &v.Peers[last.leader]
@@ -37,6 +37,9 @@ func (s *verdict) observeSelf() {
 		s.gain.at = v.Now
 	}
 	s.gain.acked = v.Own.Acked
+	if leader.Leads && leader.Term == v.Own.Term && leader.Sampled.Has(v.Own.ID.Site()) {
+		s.owesSample = false
+	}
 	s.wasSlow = !v.Own.Leads && (ownTime(v.Own) >= allowance || s.wasSlow && last.over)
 	// To let another stand first costs nothing, so in an election a moment's evidence is enough. It then holds, or the turns would keep changing.
 	// But what we heard of the others' speeds before a stall is too old for that.
@@ -47,7 +50,9 @@ func (s *verdict) observeSelf() {
 func (s *verdict) judge() {
 	v := s.view
 	// The slack of the links counts twice, since an entry that is overtaken costs as many round trips again.
-	s.debts.sample(v, s.patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
+	patience := s.patience
+	patience.excused = patience.excused || s.backlog.surplus > 0
+	s.debts.sample(v, patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
 	if !s.othersLed(peers.CalmInterval) || s.HasLeader() || s.stalledAt == v.Now {
 		s.unledAt = v.Now
 	}
@@ -128,6 +133,8 @@ func (s *verdict) ownFitness() peers.Fitness {
 	switch {
 	case v.Hung(&v.Own.Log): // it stands last, even behind those that have failed
 		fitness = min(fitness, peers.Deposed)
+	case s.owesSample && !v.Own.Leads:
+		fitness = min(fitness, peers.Demoted)
 	case s.wasSlow, s.speed.slow, s.lagged, s.patience.scatters(s.Config, s.lastLeader, v.Own.ID.Site()):
 		fitness = min(fitness, peers.Reluctant)
 	}
