@@ -165,7 +165,7 @@ func TestAStoreIsConvertedWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l, ctx, w := newLedger(), t.Context(), released(t)
 			old := w.snapshot(t)()
-			must(w.Receive(ctx, ledgerInPart{l, away}, l.give(w.Address(), 1, 7)[0]))
+			wantErrorIs(t, errorOf(w.Receive(ctx, ledgerInPart{l, away}, l.give(w.Address(), 1, 7)[0])), nil)
 			check(old.store.LookAsOf1952eb96(ctx, l))
 			wantErrorIs(t, must(old.Balance()).Err(), wallet.ErrStale)
 		})

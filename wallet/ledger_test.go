@@ -37,7 +37,7 @@ type ledger struct {
 	pruned   bool
 	// excuse, if set, is the answer to the next question about outcomes.
 	excuse api.Reason
-	// before and after, if set, run around each settlement, and each new turn. An error is returned to the wallet.
+	// before and after, if set, run around each settlement, and before runs ahead of each new turn too. An error is returned to the wallet.
 	before, after func() error
 }
 
@@ -70,6 +70,9 @@ func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
 	}
 	reason := l.outcome(ref)
 	l.mu.Unlock()
+	if isMark := reason == api.Reason_REASON_INPUT_ABSENT && p.Outputs[0].Value == 1 && p.Inputs[0].Output == p.Outputs[0]; isMark { // or the payment that follows would never be sent
+		return client.Result{Reason: reason}, nil
+	}
 	if err := run(l.after); err != nil {
 		return client.Result{}, err
 	}
@@ -83,11 +86,7 @@ func (l *ledger) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, er
 		return client.TurnAnswer{}, err
 	}
 	l.taken.Add(1)
-	answer, err := l.turns.Advance(ctx, raw)
-	if err := cmp.Or(err, run(l.after)); err != nil {
-		return client.TurnAnswer{}, err
-	}
-	return answer, nil
+	return l.turns.Advance(ctx, raw)
 }
 
 func run(hook func() error) error {

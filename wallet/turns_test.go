@@ -100,6 +100,25 @@ func TestACommandSellsOverRoundTripsOfFourSeconds(t *testing.T) {
 	})
 }
 
+// A ledgerUnheard loses its answers about turns.
+type ledgerUnheard struct{ *ledger }
+
+func (l ledgerUnheard) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	l.ledger.Advance(ctx, raw)
+	return client.TurnAnswer{}, errLost
+}
+
+func TestATurnWhoseAnswerIsLostMakesNobodyStale(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), mirrored(t)
+	w.keepBusy(t, l)
+	for range 3 {
+		wantErrorIs(t, errorOf(w.Pay(ctx, ledgerUnheard{l}, stranger, 1)), wallet.ErrPending)
+	}
+	if check(w.Resume(ctx, l)); heldBy(l, stranger) != 3 {
+		t.Errorf("the payee of 3 has %d", heldBy(l, stranger))
+	}
+}
+
 // A ledgerOfSpares gives back what each payment spends, so that no coin gives a twin away.
 type ledgerOfSpares struct{ ledgerAfar }
 
