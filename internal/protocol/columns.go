@@ -114,7 +114,7 @@ func (p *Prepare) Bytes() int {
 // Code writes or reads p.
 func (p *Prepare) Code(c *wire.Codec) {
 	if !c.Since(release.Columns) {
-		p.CodeRows(c, nil)
+		p.codeRows(c)
 		return
 	}
 	p.Batch.Code(c)
@@ -225,6 +225,7 @@ func (r *Run) code(c *wire.Codec) {
 	if wire.UpTo(c, &shares, MaxBatchAttempts+1-r.From); c.Reading() {
 		r.To = r.From + shares
 	}
+	c.Require(shares > 0)
 	c.Bools(&r.Keep)
 	wire.Number(c, &r.Number)
 }
