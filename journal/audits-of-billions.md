@@ -23,3 +23,8 @@ An audit of 800 million coins took 47 to 53 s on fifteen machines, and one of 8 
 - **Totals that validators keep between audits.** They would check the changes, and no longer what the shards hold.
 
 Moves, and the rebuilding of a range's index, still take a whole range at once.
+
+## Measured
+
+On [fifteen shared machines](lots-on-machines.md), with a validator on each shard's host, audits of 800 million coins took 28 and 23 s, in one run each. Both came just after an overload, and the hosts took up to two thirds of some machines.
+The three changes were not timed apart, and no range there was large enough to be sliced. The simulator slices about half the ranges in half its seeds. The 2 ms are a sum, and have not been measured.

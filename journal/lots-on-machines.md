@@ -30,4 +30,70 @@ Nine generators ran at most 1.1 s late, and one 9 s.
 
 ## The second question
 
-The simulator now shows that spiral, and [a cure](bugs/README.md), but it has passed before where machines failed. Do the sites return without a collapse, and does an overload's backlog drain without elections?
+The simulator now shows that spiral, and a cure (bug 4200), but it has passed before where machines failed. Do the sites return without a collapse, and does an overload's backlog drain without elections?
+
+The next runs were of 38b8ac58 with that cure (bbef68d8) and [the rules for a backlog](load-and-leaders.md) (to ce6a6d5e), on fresh machines of the same kind. The hosts took 22 of the servers' 120 cores, and up to 56% of one machine.
+No answer was wrong, and both audits balanced. That of 800 million coins took 23 s.
+
+| seconds | what happened | settled a second | longest wait | elections |
+|---|---|---|---|---|
+| 0 to 5 | the step from idle | 47,000, 121,000, and then about 200,000 | 1.7 s | 0 |
+| 5 to 24 | no fault; the p50 was about 290 ms. At 15 s a machine's two leaders were evicted, and blame moved the other three | all | 1.6 s | 5 |
+| 25 to 45 | `robbed-two-sites`; the p50 was about 450 ms | 169,000 | **2.49 s;** 7,634 payments of this row and the next took over 2 s | 5 |
+| 45 to 94 | the sites returned, and took 31 s to catch up; one eviction | 170,000 | **2.00 s** | 2 |
+| 95 to 102 | `overload` | 202,000 to 330,000 | | 3 |
+| 103 to 113 | its last two seconds, and its backlog | **15,000 to 110,000** | **2.3 million given up** | 15 |
+| 114 to 140 | the rest of that backlog | 90,000 to 321,000 | | 1 |
+
+**The spiral is gone,** in one run. The loss itself costs 0.9 s until the new leaders confirm, and the rest is its backlog: the next two seconds settled 159,000 and 138,000, and only the third 291,000.
+**An overload still ends terms.** Its first hand-over came after 7.7 s, when leaders sent about 800 Mbit/s and one took its losses for a lossy link. Blame then moved every group, and each new leader began with cold connections and a backlog.
+
+### Where the time goes
+
+This is the whole run of 145 s, with its troubles, so means and tails are those of the overload. The typical payment took 525 ms, where the limit is 89: the mean round trip to the leader, and one to its nearest majority.
+Server CPU was 107 µs a payment, where the limit is 8.5. A payment was verified 1.10 times, and stamped 1.11.
+
+| stage, in ms | mean | typical | slowest 1% | mean of the median node | 90% | last |
+|---|---|---|---|---|---|---|
+| validator: queue | 114.7 | 2.4 | 1376.7 | 112.7 | 142.6 | 163.9 (validator-0-c) |
+| validator: verify | 21.3 | 18.9 | 73.7 | 19.3 | 32.2 | 41.5 (validator-0-c) |
+| validator: stamp | 5.3 | 2.8 | 44.4 | 4.0 | 11.4 | 12.6 (validator-2-a) |
+| validator: settle | 812.5 | 396.2 | 11522.4 | 807.0 | 948.0 | 1009.5 (validator-2-b) |
+| coordinator: start | 162.2 | 24.9 | 2182.4 | 78.8 | 451.9 | 451.9 (coordinator-1-e) |
+| coordinator: votes | 239.7 | 214.0 | 871.9 | 238.6 | 242.9 | 242.9 (shard-2) |
+| coordinator: quorum | 108.1 | 84.6 | 387.8 | 94.8 | 231.2 | 231.2 (coordinator-0-c) |
+| coordinator: witness | 23.1 | 19.5 | 104.8 | 21.7 | 34.9 | 34.9 (coordinator-0-d) |
+| coordinator: apply | 2.1 | 0.9 | 19.4 | 1.8 | 3.0 | 4.0 (coordinator-0-c) |
+| coordinator: disk | 2.0 | 0.8 | 21.1 | 1.3 | 4.6 | 5.1 (coordinator-1-a) |
+| shard: quorum | 127.9 | 108.7 | 438.5 | 103.4 | 171.8 | 177.5 (shard-1-a) |
+| shard: witness | 20.7 | 18.8 | 74.0 | 20.1 | 25.9 | 26.7 (shard-1-d) |
+| shard: apply | 4.6 | 3.4 | 29.2 | 4.0 | 7.5 | 8.5 (shard-1-c) |
+| shard: disk | 1.6 | 0.7 | 19.3 | 1.1 | 3.9 | 5.9 (shard-0-a) |
+| the rest: generator, client, and the second site's word | 1152.8 | | | | | |
+
+| of a machine | median | 90% | last |
+|---|---|---|---|
+| computing, % | 10.7 | 14.2 | 16.1 (d2) |
+| in the kernel, mostly sending, % | 13.7 | 15.5 | 17.3 (c1) |
+| waiting for the disk, % | 0.8 | 1.2 | 1.2 (a2) |
+| taken by its host, % | 12.8 | 48.2 | 55.9 (a3) |
+| idle, waiting for messages, % | 60.5 | 72.6 | 74.9 (e3) |
+| its worst node's loop was held up, % | 0.9 | 4.6 | 6.4 (a3) |
+| sent, Mbit/s | 82.7 | 225.7 | 226.4 (b1) |
+
+The machines still mostly wait. The last nodes were on machines whose hosts took half their time, or led during the overload.
+
+### `phones` at the peak collapses
+
+The same machines then ran `phones` at 170,000 a second, with 50 providers, 40 million coins, and `two-sites` from 25 to 35 s. The hosts took 26.5 cores. No answer was wrong, and the audit balanced.
+**It settled 114,000 a second, through 36 elections, and 1.6 million payments were given up.** It was already behind from the step from idle, long before the fault. Server CPU was 196 µs a payment.
+
+Machines were still half idle. From second 4 to 10, a machine that led one shard sent 522 Mbit/s, against 270 under `payday`, and validators took about a core each, against 0.3 to 0.6. Shards' quorums took 168 ms on average.
+Each look-up is logged and sent to four followers, and is asked at two sites. We have not separated that from the copies that 50 clients send of late payments.
+
+## What stands in the way
+
+1. **Load still ends terms** once a leader's link is nearly full, and blame spreads one hand-over to every group.
+2. **A new leader's first two seconds,** and those of a step from idle, carry less than the usual load.
+3. **Look-ups go through the shards' logs.** [Confirmations that a payee checks offline](offline-confirmations.md) would need none.
+4. **An audit takes 23 to 28 s,** where the aim is 15. It took 47 to 53. Three shards of 267 million coins also take about 15 s to load, and lengthen a site's return.
