@@ -19,6 +19,8 @@ The reader wrote both mends, and nobody else has attacked them. No doubled coin,
 | A batch is voted on at level 2 and resolved at level 3, and one replica restarts at every other entry. | `TestReplicasAgreeWhileTheLevelRisesAndOneRestarts`. It also shows that a shard changes no byte of an entry, whose hashes it now keeps. |
 | A shard of 1952eb96 and today's apply the same log at level 2. | Once, with 1,440 careless entries from today's encoder. The digests and the checkpoints' heads were the same after each. |
 | Coins are locked, staged and put back while their part is read in slices. | `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`. |
+| Frames of any bytes. | `FuzzOrders` and `FuzzDecode`, for 30 and 45 seconds. |
+| Faults, with both mends. | 150 seeds of the simulator passed. With `--level 2 --finalise`, one seed of 30 met [4800](bugs/4800-chunk-loses-its-turns.md). Once that was mended, those 30 and 30 more passed. |
 
 ## What was only read
 
