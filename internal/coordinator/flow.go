@@ -30,7 +30,7 @@ func newQueue(c *common) *queue {
 
 func (in *intake) noteConditions(clock statemachine.Clock) {
 	in.crowded, in.idleTrip = clock.Crowded, clock.IdleTrip
-	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
+	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, QuickestTrip: clock.QuickestTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
 
 // load returns what the next attempt counts for in the windows. A retry's hashes go into the log as well as to the shards.

@@ -14,6 +14,9 @@ func (r *Replica) IdleTrip() time.Duration { return r.table.IdleTrip(&r.self) }
 // FollowerTrip is [peers.Table.FollowerTrip].
 func (r *Replica) FollowerTrip() time.Duration { return r.table.FollowerTrip() }
 
+// QuickestTrip is [peers.Table.QuickestTrip].
+func (r *Replica) QuickestTrip() time.Duration { return r.table.QuickestTrip() }
+
 // Queued returns how much longer a leader's entries take than they would in an idle log. Its round
 // trips count too, and the time for which requests wait before they are entries.
 func (r *Replica) Queued() time.Duration {

@@ -19,6 +19,33 @@ type uplink struct {
 	fullUntil time.Duration
 }
 
+// A proof is an [uplink] that errs the other way. A slow follower delays its own heartbeats, and a slow
+// leader delays some of everyone's. Only a queue delays even the quickest follower's, for long and without a break.
+type proof struct {
+	uplink
+	queuedFor, provenUntil time.Duration
+}
+
+func (p *proof) watch(now, elapsed, late time.Duration, c Conditions) {
+	c.FollowerTrip = cmp.Or(c.QuickestTrip, c.FollowerTrip)
+	p.uplink.watch(now, elapsed, late, c)
+	if p.queuedFor += min(elapsed, timing.Tick); !p.queued {
+		p.queuedFor = 0
+	} else if p.queuedFor > fullMemory/2 {
+		p.provenUntil = now + fullMemory
+	}
+}
+
+// linkMayBeTheLimit reports whether the link has lately been proven full, or nothing is known of it.
+func (q *Queue[T]) linkMayBeTheLimit() bool {
+	return q.conditions.FollowerTrip == 0 || q.takenAt < q.proof.provenUntil
+}
+
+// isClear reports whether heartbeats have long shown no queue at all.
+func (q *Queue[T]) isClear(u *uplink) bool {
+	return q.conditions.FollowerTrip > 0 && q.takenAt > u.fullUntil+fullMemory
+}
+
 const (
 	// fullQueue is more than the jitter of an idle link, and a quarter of what a usual router holds.
 	fullQueue = 2 * leastQueue / 5

@@ -14,6 +14,12 @@ func (t *Table) FollowerTrip() time.Duration {
 	return second
 }
 
+// QuickestTrip is [Table.FollowerTrip] for the quickest follower alone. No slow follower lengthens it, and a queue on our own link does.
+func (t *Table) QuickestTrip() time.Duration {
+	least, _ := t.leastOfFollowers(func(p *Peer) time.Duration { return p.RoundTrip })
+	return least
+}
+
 // IdleTrip returns how long a leader's log would take over an entry if it had no other, or zero if that is not known.
 // Its own round trips include the queue on its link, so they count only as far as the followers have as long ones among themselves.
 func (t *Table) IdleTrip(own *Heartbeat) time.Duration {
