@@ -14,7 +14,7 @@ That floor went by the shortest recent trip, and so carried less than the usual 
 
 Delay alone cannot tell a slow quorum from a full link, but the leader's link can be seen. It is *proven* full if even the quickest follower's heartbeats have shown a queue for half a second without a break. Unless it is:
 
-- 1.2 times the usual load may always start, evenly, with up to half a second of it in flight beyond an idle trip;
+- 1.2 times the usual load may always start, evenly, unless more has lately been carried, with up to half a second of it in flight beyond an idle trip;
 - a backlog does not lower the usual load, and may raise it as far as the rating.
 
 | longest wait | before | after |
@@ -27,6 +27,7 @@ Delay alone cannot tell a slow quorum from a full link, but the leader's link ca
 - **The second quickest follower's heartbeats,** which the other rules go by. With three sites that is the slow follower, so the link passed for full.
 - **Stopping that follower** for 100 to 300 ms at a time does not show the bug in the simulator: 0.5 to 1.0 s before and after. Its heartbeats are then late too, and some flights are quick. So the test delays its entries, and we only infer that the machines did the like.
 - **Keeping the usual load only while payments wait** left waits of 4 s beside noisy heartbeats. It decayed whenever the queue was empty for a moment.
+- **Giving that room also to a group that was carrying more** drained a burst's queue too slowly, and cost a shard's leader in `TestLongerLinksLetNoBurstReplaceALeader`.
 - **A floor from the rating** was not tried again. Paced or not, one that is too high overflows a router before heartbeats can show it. So a step from idle is no quicker than before.
 
 ## What is left
