@@ -7,4 +7,4 @@ Open. 2027-01-10. No answer is wrong. See [credit](../credit.md).
 - **A rating that is too high** lengthens the queue in proportion, since the total of credit is half a second of it.
 - **A Go client that is offered more than it can settle** sends its payments oldest first, so all of them become late, and not only some.
 - **When a coordinator returns** after 8 s without a majority, its backlog delays the other's payments by 2.2 s, where that was 0.33.
-- **The windows still go by delay,** and on very noisy hosts a backlog has not cleared.
+- **Beyond 1.2 times the usual load the windows still go by delay,** so a backlog beside a [slow quorum](4200-a-slow-quorum-shrinks-the-windows.md) clears slowly.
