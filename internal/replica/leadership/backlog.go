@@ -9,8 +9,8 @@ import (
 // While payments queue at a coordinator, the windows send all that the links and cores will take. Every dip in those then makes
 // a queue in some log, and its leader late. A faulty leader causes a backlog too, but it carries less than the usual load.
 //
-// So during a backlog a follower adds up what its leader carries beyond the usual. A leader that has such a surplus is working
-// the backlog off, and may be late while its log moves. No leader returns to the preferred site meanwhile, since any change would add to the backlog.
+// So during a backlog each replica adds up what the leader carries beyond the usual. A leader that has such a surplus is working
+// the backlog off, and may be late while its log moves, or be blamed. No leader returns to the preferred site meanwhile, since any change would add to the backlog.
 type backlog struct {
 	until   time.Duration
 	usual   float64 // bytes of log a second, or zero if the group has shown nothing at a load like this
@@ -25,6 +25,8 @@ const (
 	mostSurge = 6
 	// The surplus is at most longestSurplus of the usual load, which bounds how much later a leader that then fails is evicted.
 	longestSurplus = timing.Failover
+	// A load that has queued for about lastingLoad becomes the usual one. An overload of a minute, and its backlog, are over sooner.
+	lastingLoad = 4 * demotionTime
 )
 
 // sample is told, at each tick, how many bytes a second the leader applies.
@@ -37,8 +39,8 @@ func (b *backlog) sample(now time.Duration, rate float64) {
 		b.usual, b.surplus = b.usual+(rate-b.usual)*passed/timing.Settle.Seconds(), 0
 	case rate > mostSurge*b.usual:
 		b.usual, b.surplus = 0, 0
-	default: // a load that lasts becomes the usual one
-		b.usual += (rate - b.usual) * passed / demotionTime.Seconds()
+	default:
+		b.usual += (rate - b.usual) * passed / lastingLoad.Seconds()
 		b.surplus = min(max(b.surplus+(rate-usualMargin*b.usual)*passed, 0), b.usual*longestSurplus.Seconds())
 	}
 }
