@@ -16,6 +16,9 @@ type backlog struct {
 	usual   float64 // bytes of log a second, or zero if the group has shown nothing at a load like this
 	surplus float64 // bytes
 	at      time.Duration
+
+	// The usual load is that of the last calm second but one, since a backlog shows only a while after the load has risen.
+	lastCalm, calmBytes, calmTime float64
 }
 
 const (
@@ -33,10 +36,10 @@ const (
 func (b *backlog) sample(now time.Duration, rate float64) {
 	passed := min(now-b.at, suspectAfter).Seconds()
 	switch b.at = now; {
-	case now >= b.until && b.usual == 0:
-		b.usual, b.surplus = rate, 0
 	case now >= b.until:
-		b.usual, b.surplus = b.usual+(rate-b.usual)*passed/timing.Settle.Seconds(), 0
+		if b.surplus, b.calmBytes, b.calmTime = 0, b.calmBytes+rate*passed, b.calmTime+passed; b.calmTime >= timing.Failover.Seconds() {
+			b.usual, b.lastCalm, b.calmBytes, b.calmTime = b.lastCalm, b.calmBytes/b.calmTime, 0, 0
+		}
 	case rate > mostSurge*b.usual:
 		b.usual, b.surplus = 0, 0
 	default:

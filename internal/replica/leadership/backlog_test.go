@@ -43,6 +43,17 @@ func TestOnlyALeaderThatGainsOnABacklogMayBeLate(t *testing.T) {
 	}
 }
 
+func TestTheStartOfALoadIsNotTakenForTheUsualOne(t *testing.T) {
+	for calm := 100 * ms; calm < time.Second; calm += 100 * ms {
+		s := newRig(1)
+		s.says[0].Throughput = 1000
+		s.pass(calm)
+		if s.passInBacklog(time.Second, Evict); s.backlog.surplus > 0 {
+			t.Errorf("a backlog %v after a step from idle excuses the leader", calm)
+		}
+	}
+}
+
 func TestALeaderThatFailsAmidABacklogUsesUpItsSurplus(t *testing.T) {
 	s := newRig(1)
 	s.says[0].Throughput = 1000
