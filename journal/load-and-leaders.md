@@ -33,6 +33,11 @@ We kept the rule because on machines the evictions came in chains, and blame the
 A faulty leader causes a backlog too, so a backlog alone can excuse nobody. Nor can the rate of the moment, which falls below the usual in a dip. So followers add up what the leader carries beyond the usual load, to at most a second of it.
 The usual load must be learnt while nothing queues, which only a coordinator knows. Its leader says so in its heartbeats, and its followers tell their own sites. A step from idle is not excused, since a thin leader also carries more than nothing.
 
+The usual load is that of the last calm second but one, and a rate of over four times that counts as a step. **A lesser step onto a link that is too thin for it is excused,** for some minutes, unless its coordinator falls short of its rating.
+
+**Blame is not excused.** On machines, two evictions amid a backlog were followed by 19 elections, mostly for blame. So a5fc6551 let a leader with a surplus stay though it is blamed. But a leader that had become thin while it was quiet
+carried more than before too, and then stayed for good, with waits of 9 s. We took that out. Only the coordinator's rating tells the two apart, and a shard cannot tell a shortfall's blame from any other.
+
 ## The robbed candidate
 
 `payday` ran at 170,000 a second on 32 quiet cores, with `--site-mbit 1224 --duration 12s --fault-for 7s --fault robbed-two-sites`. Each row is three runs, in turn with the baseline's.

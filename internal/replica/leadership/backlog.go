@@ -10,7 +10,7 @@ import (
 // a queue in some log, and its leader late. A faulty leader causes a backlog too, but it carries less than the usual load.
 //
 // So during a backlog each replica adds up what the leader carries beyond the usual. A leader that has such a surplus is working
-// the backlog off, and may be late while its log moves, or be blamed. No leader returns to the preferred site meanwhile, since any change would add to the backlog.
+// the backlog off, and may be late while its log moves. No leader returns to the preferred site meanwhile, since any change would add to the backlog.
 type backlog struct {
 	until   time.Duration
 	usual   float64 // bytes of log a second, or zero if the group has shown nothing at a load like this
@@ -25,7 +25,7 @@ const (
 	// usualMargin is by how much the log's rate varies under a steady load.
 	usualMargin = 1.1
 	// A rate of over mostSurge times the usual is no backlog of that load, but a new load, as after a quiet spell.
-	mostSurge = 6
+	mostSurge = 4
 	// The surplus is at most longestSurplus of the usual load, which bounds how much later a leader that then fails is evicted.
 	longestSurplus = timing.Failover
 	// A load that has queued for about lastingLoad becomes the usual one. An overload of a minute, and its backlog, are over sooner.

@@ -74,18 +74,14 @@ func TestNoGroupReturnsToThePreferredSiteAmidABacklog(t *testing.T) {
 	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), timing.Settle-timing.Failover)
 }
 
-func TestALeaderThatGainsOnABacklogStaysThoughItIsBlamed(t *testing.T) {
-	s := newRig(0)
-	s.view.Own.Throughput = 1000
+func TestAnOverloadOfAMinuteIsNotTakenForTheUsualLoad(t *testing.T) {
+	s := newRig(1)
+	s.says[0].Throughput = 1000
 	s.pass(steadyTime)
-	s.view.Own.Throughput = 1400
-	s.passInBacklog(time.Second, HandOver)
-	s.says[1].Blames = true
-	if took := s.passInBacklog(time.Minute, HandOver); s.HandingOver() {
-		t.Fatalf("it made way after %v", took)
-	}
-	s.view.Own.Throughput = 250
-	if took := s.passInBacklog(time.Minute, HandOver); took > 3*longestSurplus/2 {
-		t.Errorf("once it no longer gained, it made way after %v", took)
+	s.says[0].Throughput = 1260
+	s.passInBacklog(time.Second, Evict)
+	s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = 600*ms, term, term
+	if took := s.passInBacklog(time.Minute, Evict); took < time.Minute {
+		t.Errorf("the leader was evicted after %v", took)
 	}
 }
