@@ -46,6 +46,11 @@ carried more than before too, and then stayed for good, with waits of 9 s. We to
 |---|---|---|---|
 | the baseline | 3.0, 2.8, 3.7 | 144, 114, 86 | 5 |
 | dfb588a9, without the waking, and with the worst ticks left out for candidates too | 2.6, 2.6, 2.5 | 53, 22, 26 | 7 |
+| a later baseline, 836acd12, on a noisy host | 3.3, collapsed, 2.0 | 142, unknown, 0.01 | 1 of the 8 in the two runs that ended |
+| fb072a22, with all the rules, on that host | 1.6, collapsed, 2.1 | 0, unknown, 1.0 | 0 of 8 |
+
+The last two rows are weak evidence. In the second run of each, the host took six to ten cores on average, and the run did not end in 110 s. In the others it took up to 1.6, and more from fb072a22 than from the baseline.
+fb072a22 also has others' work on the hot path.
 
 The journal had guessed that a coordinator's follower is too idle to count as slow. Dropping that threshold did not stop it from winning. A process that sleeps through a stop never learns of it, and a follower whose leader has vanished sleeps for 50 ms at a time.
 
