@@ -18,4 +18,5 @@ CI's own seed 3950037149 then failed in the same way, and so did 6 of 32 seeds o
 - **A stop now counts for at most 50 ms.** The three seeds pass, and `TestOneStopIsSoonForgotten` fails without that. We have no rate for this form: its sweep ran beside two others, and the machine ran out of memory. It has had no second reader.
 - Also counting at most 50 ms of evidence at each tick left 2 of 32 seeds failing, so **the fault is probably rarer and not gone.** That form noticed a robbed machine later, and `TestRobbedMachinesDelayNoPaymentForLong` took 1.7 s. We dropped it.
 
-The general cure is to tell a steady loss from a few stops, and not only to weigh them. A node's speed [now leaves out its two worst ticks of eight](../load-and-leaders.md), which `TestOnlyASteadyLossLowersTheSpeed` holds.
+The general cure is to tell a steady loss from a few stops, and not only to weigh them. A node's speed [now leaves out its two worst ticks of eight](../load-and-leaders.md), which `TestOnlyASteadyLossLowersTheSpeed` holds. 24 fresh seeds of `noisy` then had no election.
+Three of them, at loads of 0.68 and 0.8, still built a backlog with waits of 4.3 s (211294165262441, 451 and 460). The other two rows of the table are still open.
