@@ -27,8 +27,8 @@ A site that has not failed since it started is still tried, which costs about th
 ## Runs
 
 At fb072a22 the script passed 21 times of 21, three at once on five cores, and two of each three with their data in memory. The longest wait of any measured load was 0.94 s, and most were under 0.3 s.
-While the fix was being written, it failed eight times on a machine with a load of 140 to 340, whose five cores also ran builds and sweeps. Three of those failed before the fault. We read four of the other five: three had no change of leader, with the shared disk under pressure, and one an eviction at a sound site.
-Site b led in none of the four. **So a machine that stalls can fail this test with no fault of the leaders,** and may have done so in CI. The script now logs such stalls.
+While the fix was being written, it failed eight times on a machine with a load of 140 to 340, whose five cores also ran builds and sweeps. Three of those failed before the fault. Of the other five, three had no change of leader, with the shared disk under pressure, and two had evictions at sound sites.
+Site b led in none of those loads. **So a machine that stalls can fail this test with no fault of the leaders,** and may have done so in CI. The script now logs such stalls.
 
 ## Tests
 
