@@ -52,7 +52,7 @@ func TestABackupFromBeforeTheFirstMirrorIsStale(t *testing.T) {
 	l, w, expiry := newLedger(), open(t, path), time.Now().Add(time.Hour)
 	sale := l.give(must(w.NewRequest("order-17", 250, expiry)).To, 1, 250)[0]
 	must(w.Receive(t.Context(), l, sale))
-	l.loseMarks()
+	l.loseMarksAndTurns()
 
 	old := open(t, backup)
 	must(old.NewRequest("order-17", 250, expiry))

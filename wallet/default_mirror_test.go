@@ -66,7 +66,7 @@ func TestAWalletWhoseDirectoryIsPutBackIsStale(t *testing.T) {
 	must(w.PayRequest(ctx, l, bill))
 	must(w.Receive(ctx, l, sale))
 	check(errors.Join(w.Close(), os.Rename(store, w.path), os.Rename(mirror, w.store.Mirror())))
-	l.loseMarks()
+	l.loseMarksAndTurns()
 
 	w = open(t, w.path)
 	wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), wallet.ErrDoubtful)

@@ -147,7 +147,12 @@ func (l *ledger) Coins(_ context.Context, coins ...money.Coin) (states []api.Coi
 	return states, nil
 }
 
-// loseMarks leaves a wallet only its own machine to tell it that it is an old copy.
+// loseMarksAndTurns leaves a wallet only its own machine to tell it that it is an old copy.
+func (l *ledger) loseMarksAndTurns() {
+	l.loseMarks()
+	l.turns = new(turntest.Turns)
+}
+
 func (l *ledger) loseMarks() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
