@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"kestrel.example/kestrel/api/walletapi"
@@ -34,8 +35,23 @@ func (w *Wallet) ForgetDigest(r Receipt) error {
 // SendNoMarks is for a test whose cluster must be called from one goroutine.
 func (s *Store) SendNoMarks() { s.fenced = false }
 
-// ForgetMarks makes a store one that an earlier release wrote.
+// SkipMarks lets a test of turns begin with a store that is converted.
+func (s *Store) SkipMarks() error {
+	return s.changeFence(func(row *fenceRow) { row.marksRow = marksRow{NoMarks: true} })
+}
+
+// ForgetMarks makes a store that has taken no turn one that 1bac1a95 wrote.
 func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) { *row = fenceRow{} }) }
+
+// LeaveMarks does what 1952eb96 did after a sale.
+func (s *Store) LeaveMarks(ctx context.Context, c Cluster) error {
+	unseen := s.lookForMarks(ctx, c)
+	_, err := s.leaveMarks(ctx, c)
+	return errors.Join(unseen, err)
+}
+
+// LookAsOf1952eb96 makes a store stale if that release would find a later copy's marks.
+func (s *Store) LookAsOf1952eb96(ctx context.Context, c Cluster) error { return s.lookForMarks(ctx, c) }
 
 // MakeInAnotherBoot makes a store one that was made under a clock that was so fast, before its host last started.
 func (s *Store) MakeInAnotherBoot(fastSeconds int64) error {
