@@ -43,6 +43,17 @@ func TestOnlyALeaderThatGainsOnABacklogMayBeLate(t *testing.T) {
 	}
 }
 
+func TestTheStartOfALoadIsNotTakenForTheUsualOne(t *testing.T) {
+	for calm := 100 * ms; calm < time.Second; calm += 100 * ms {
+		s := newRig(1)
+		s.says[0].Throughput = 1000
+		s.pass(calm)
+		if s.passInBacklog(time.Second, Evict); s.backlog.surplus > 0 {
+			t.Errorf("a backlog %v after a step from idle excuses the leader", calm)
+		}
+	}
+}
+
 func TestALeaderThatFailsAmidABacklogUsesUpItsSurplus(t *testing.T) {
 	s := newRig(1)
 	s.says[0].Throughput = 1000
@@ -61,4 +72,16 @@ func TestNoGroupReturnsToThePreferredSiteAmidABacklog(t *testing.T) {
 		t.Fatal("it handed over")
 	}
 	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), timing.Settle-timing.Failover)
+}
+
+func TestAnOverloadOfAMinuteIsNotTakenForTheUsualLoad(t *testing.T) {
+	s := newRig(1)
+	s.says[0].Throughput = 1000
+	s.pass(steadyTime)
+	s.says[0].Throughput = 1260
+	s.passInBacklog(time.Second, Evict)
+	s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = 600*ms, term, term
+	if took := s.passInBacklog(time.Minute, Evict); took < time.Minute {
+		t.Errorf("the leader was evicted after %v", took)
+	}
 }
