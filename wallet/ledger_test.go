@@ -6,10 +6,12 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/provider/turn/turntest"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -29,16 +31,18 @@ type ledger struct {
 	mu       sync.Mutex // guards the two maps, and excuse
 	unspent  map[money.Coin]bool
 	outcomes map[money.Ref]api.Reason
+	turns    *turntest.Turns
+	taken    atomic.Int64 // turns
 	elapsed  time.Duration
 	pruned   bool
 	// excuse, if set, is the answer to the next question about outcomes.
 	excuse api.Reason
-	// before and after, if set, run around each settlement. An error is returned to the wallet.
+	// before and after, if set, run around each settlement, and before runs ahead of each new turn too. An error is returned to the wallet.
 	before, after func() error
 }
 
 func newLedger() *ledger {
-	return &ledger{unspent: map[money.Coin]bool{money.GenesisAuthority(network, issuer): true}, outcomes: map[money.Ref]api.Reason{}}
+	return &ledger{turns: new(turntest.Turns), unspent: map[money.Coin]bool{money.GenesisAuthority(network, issuer): true}, outcomes: map[money.Ref]api.Reason{}}
 }
 
 func (l *ledger) Info() client.Info {
@@ -66,10 +70,23 @@ func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
 	}
 	reason := l.outcome(ref)
 	l.mu.Unlock()
+	if isMark := reason == api.Reason_REASON_INPUT_ABSENT && p.Outputs[0].Value == 1 && p.Inputs[0].Output == p.Outputs[0]; isMark { // or the payment that follows would never be sent
+		return client.Result{Reason: reason}, nil
+	}
 	if err := run(l.after); err != nil {
 		return client.Result{}, err
 	}
 	return client.Result{Reason: reason}, nil
+}
+
+func (l *ledger) Advance(ctx context.Context, raw []byte) (client.TurnAnswer, error) {
+	if l.turns.IsLook(raw) {
+		return l.turns.Advance(ctx, raw)
+	} else if err := run(l.before); err != nil {
+		return client.TurnAnswer{}, err
+	}
+	l.taken.Add(1)
+	return l.turns.Advance(ctx, raw)
 }
 
 func run(hook func() error) error {
@@ -130,7 +147,12 @@ func (l *ledger) Coins(_ context.Context, coins ...money.Coin) (states []api.Coi
 	return states, nil
 }
 
-// loseMarks leaves a wallet only its own machine to tell it that it is an old copy.
+// loseMarksAndTurns leaves a wallet only its own machine to tell it that it is an old copy.
+func (l *ledger) loseMarksAndTurns() {
+	l.loseMarks()
+	l.turns = new(turntest.Turns)
+}
+
 func (l *ledger) loseMarks() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
