@@ -11,7 +11,7 @@ import (
 // finalise takes the cluster through every level that it lacks. Nodes learn of each at their own pace,
 // so frames, entries and checkpoints of two levels meet, and batches that began at one end at the next.
 func (r *run) finalise() {
-	if r.changer.raise() {
+	if r.finalising = true; r.changer.raise() {
 		r.reach("the cluster was finalised")
 	} else {
 		r.After(r.Between(100*time.Millisecond, time.Second), r.finalise)
