@@ -20,7 +20,7 @@ It looked for a wrong verdict, a wrong answer, a lost confirmation or a crash, a
 Three new tests in `p256x8/hostile_test.go` try up to 1,024 claims whose points are all small multiples of G, a forgery at each edge of an equation, and every awkward kind of claim with each sign of its hints.
 They passed 40 seeds with IFMA and 10 with AVX2. The older tests of verdicts and hints passed 50,000 cases for each curve, with each set of kernels.
 
-A provider's wrong hints still spoil the equation that it shares with others. That costs time only, and [is priced](hints.md#hints-from-providers).
+A provider's wrong hints still spoil the equation that it shares with others. That costs [only time](hints.md#hints-from-providers).
 
 ## The client's journal
 

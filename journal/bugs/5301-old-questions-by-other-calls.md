@@ -8,7 +8,7 @@ One provider had 65,000 questions open about expired payments, against a bound o
 
 ## Cause
 
-[The bound](../old-questions.md) is taken in `outcomesOf`. The refs of `SubmitMany` and of a stream go to the same readers by another way. So a flood of those can still fill the coordinator's queue, which then refuses single items of everyone's calls. No answer is wrong.
+[The bound](../old-questions.md) is taken in `outcomesOf`. The refs of `SubmitMany` and of a stream go to the same readers by another way. So, by reading, a flood of those can still fill the coordinator's queue, which then refuses single items of everyone's calls. No answer is wrong.
 
 ## What would mend it
 
