@@ -33,6 +33,11 @@ We kept the rule because on machines the evictions came in chains, and blame the
 A faulty leader causes a backlog too, so a backlog alone can excuse nobody. Nor can the rate of the moment, which falls below the usual in a dip. So followers add up what the leader carries beyond the usual load, to at most a second of it.
 The usual load must be learnt while nothing queues, which only a coordinator knows. Its leader says so in its heartbeats, and its followers tell their own sites. A step from idle is not excused, since a thin leader also carries more than nothing.
 
+The usual load is that of the last calm second but one, and a rate of over four times that counts as a step. **A lesser step onto a link that is too thin for it is excused,** for some minutes, unless its coordinator falls short of its rating.
+
+**Blame is not excused.** On machines, two evictions amid a backlog were followed by 19 elections, mostly for blame. So a5fc6551 let a leader with a surplus stay though it is blamed. But a leader that had become thin while it was quiet
+carried more than before too, and then stayed for good, with waits of 9 s. We took that out. Only the coordinator's rating tells the two apart, and a shard cannot tell a shortfall's blame from any other.
+
 ## The robbed candidate
 
 `payday` ran at 170,000 a second on 32 quiet cores, with `--site-mbit 1224 --duration 12s --fault-for 7s --fault robbed-two-sites`. Each row is three runs, in turn with the baseline's.
@@ -41,6 +46,11 @@ The usual load must be learnt while nothing queues, which only a coordinator kno
 |---|---|---|---|
 | the baseline | 3.0, 2.8, 3.7 | 144, 114, 86 | 5 |
 | dfb588a9, without the waking, and with the worst ticks left out for candidates too | 2.6, 2.6, 2.5 | 53, 22, 26 | 7 |
+| a later baseline, 836acd12, on a noisy host | 3.3, collapsed, 2.0 | 142, unknown, 0.01 | 1 of the 8 in the two runs that ended |
+| fb072a22, with all the rules, on that host | 1.6, collapsed, 2.1 | 0, unknown, 1.0 | 0 of 8 |
+
+The last two rows are weak evidence. In the second run of each, the host took six to ten cores on average, and the run did not end in 110 s. In the others it took up to 1.6, and more from fb072a22 than from the baseline.
+fb072a22 also has others' work on the hot path.
 
 The journal had guessed that a coordinator's follower is too idle to count as slow. Dropping that threshold did not stop it from winning. A process that sleeps through a stop never learns of it, and a follower whose leader has vanished sleeps for 50 ms at a time.
 
