@@ -63,6 +63,8 @@ func (h handler) cutOff(ctx context.Context, in *walletapi.CutOffRequest) (*wall
 	var c cutOffRow
 	var repeated bool
 	s, key := h.store, cutOffKey(in.Name)
+	s.tryLook(ctx, h.cluster) // or a running twin would close books that lack the other's payments
+
 	err := s.db.View(func(tx *kv.Tx) error { // which can be long, and so must hold up no change
 		if repeated = load(tx, key, &c); !repeated {
 			c = s.cutOffIn(tx)

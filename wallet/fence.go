@@ -201,10 +201,15 @@ func (w *Wallet) lookBeforePaying(ctx context.Context, c Cluster, isNew func(acc
 // takeOverFirst keeps a payment that is about to be saved from being held, as all are that come before an accepted store has taken over.
 func (s *Store) takeOverFirst(ctx context.Context, c Cluster) {
 	if s.isTakingOver() {
-		ctx, cancel := briefly(ctx, lookPatience)
-		defer cancel()
-		s.look(ctx, c)
+		s.tryLook(ctx, c)
 	}
+}
+
+// tryLook is for a call that goes on without an answer.
+func (s *Store) tryLook(ctx context.Context, c Cluster) {
+	ctx, cancel := briefly(ctx, lookPatience)
+	defer cancel()
+	s.look(ctx, c)
 }
 
 // lookIf is for a call that would take what has no row for unpaid, and has no payment to hold back.

@@ -160,8 +160,12 @@ func (s *Store) leaveMarks(ctx context.Context, c Cluster) (alone bool, _ error)
 	})
 	for i := 0; i < marksPerRound && err == nil; i++ {
 		if i > 0 { // the mark before may have been held up, while another copy sent that and the next
-			if err := s.lookForMarks(ctx, c); err != nil || s.fence.row.Load().Next != at {
+			if err := s.lookForMarks(ctx, c); err != nil {
 				return false, err
+			} else if row := s.fence.row.Load(); row.Next != at && !row.Outrun { // the look has only moved past the time that this host slept
+				return s.leaveMarks(ctx, c)
+			} else if row.Next != at {
+				return false, nil
 			}
 		}
 		name := numbered(at)
