@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -81,10 +82,14 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 			s, _, err := wallet.Salvage(path, phrase, damaged, network, issuer, wallet.Options{})
 			w := adopt(t, path, must(s, err))
 			w.Resume(ctx, onlyOne{l, t, money.Ref{}})
+			claim := must(w.store.ClaimTurn()).Turn
+			keptTurn := w.store.IsConverted() && claim != nil && must(l.Advance(ctx, claim)).Verdict == turn.Won
 			wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrStale)
 			wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
 			check(w.Accept())
-			if err := w.Resume(ctx, l); err != nil { // it has lost its last turn with the page, and so cannot tell that no other copy has gone further
+			if err := w.Resume(ctx, l); keptTurn {
+				check(err)
+			} else if err != nil { // it has lost its last turn with the page, or that the last marks are its own, and so cannot tell that no other copy has gone further
 				wantError(t, err, "an old copy of the wallet made it")
 				l.elapsed = window
 				check(w.Resume(ctx, l))

@@ -40,6 +40,9 @@ func (s *Store) SkipMarks() error {
 	return s.changeFence(func(row *fenceRow) { row.marksRow = marksRow{NoMarks: true} })
 }
 
+// IsConverted reports whether a store knows that it is done with marks.
+func (s *Store) IsConverted() bool { return s.fence.row.Load().NoMarks }
+
 // ForgetMarks makes a store that has taken no turn one that 1bac1a95 wrote.
 func (s *Store) ForgetMarks() error { return s.changeFence(func(row *fenceRow) { *row = fenceRow{} }) }
 

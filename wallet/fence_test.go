@@ -173,7 +173,7 @@ func TestCallsThatWaitTogetherShareAMark(t *testing.T) {
 		for _, sale := range sales {
 			calls.Go(func() { must(w.Receive(t.Context(), ledgerAfar{l}, sale)) })
 		}
-		if calls.Wait(); l.taken.Load()-sent > 2 || time.Since(began) > 400*time.Millisecond {
+		if calls.Wait(); l.taken.Load()-sent > 2 || time.Since(began) > 200*time.Millisecond {
 			t.Errorf("they took %d turns, and %v", l.taken.Load()-sent, time.Since(began))
 		}
 	})
@@ -223,6 +223,17 @@ func TestAnOldCopysRevocationDoesNotMakeTheLatestStale(t *testing.T) {
 		w.maintainFor(t, l, time.Second)
 		old().maintainFor(t, l, time.Second)
 		wantErrorIs(t, w.Check(t.Context(), l), nil)
+	})
+}
+
+func TestAMarkThatIsOwedIsSentAfterACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(), mirrored(t)
+		w.keepBusy(t, l)
+		old := w.snapshot(t)
+		w.keepBusyUnmarked(t, l)
+		w.snapshot(t)().maintainFor(t, l, time.Second)
+		wantErrorIs(t, old().Check(t.Context(), l), wallet.ErrStale)
 	})
 }
 
