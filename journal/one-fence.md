@@ -71,6 +71,22 @@ A new store cannot know at which level its copies have run, so it too begins wit
 
 The notes in the cache directory and beside the mirror stay, though the first design deleted them. They show an old copy with no cluster at hand, guard a store until it is converted, and name the mirror that still has the lost history.
 
+## Measured
+
+`kestrel-lab bank` on the `reference` network, for 20 to 25 s, with the cluster, both banks and their databases all on three cores of a crowded machine. One run each, so these are rough. No run lost or repeated a sale.
+
+| | sales a second | p50, ms | p99, ms |
+|---|---|---|---|
+| marks, at e84ae5ce | 1 | 1,166 | 2,063 |
+| turns, at b499a71a | 1 | 748 | 1,395 |
+| turns and [delivery's later changes](delivery.md), at 5f3ce164 | 1 | 581 | 1,398 |
+| marks, at e84ae5ce | 50 | 1,449 | 2,542 |
+| turns, at b499a71a | 50 | 1,160 | 1,586 |
+
+**The target of 500 ms is missed.** We did not split the wait. By sums, a sale has two turns of about 105 ms, and under load each also waits for half of the one before. Turns that overlap would save that half, and a turn beside the look-up of the coin would save one.
+
+Two guesses were wrong. A look before a payment with no key cut what a wallet gets done in lives of 200 ms from over 360 payments to between 96 and 160, and failed the test of kills, so such a payment is saved at once. And a first turn that needed both of its marks' coordinators broke the promise that a sale needs no one coordinator.
+
 ## What it does not mend
 
 - A fence shows that history is lost, and does not bring it back. Change that only the lost copy knew is still lost.
