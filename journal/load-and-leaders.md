@@ -63,7 +63,16 @@ That memory is for slowness that comes with the lead. A replica that is still sl
 
 Twice in about 25 runs of the scripts in `lab/stalls`, a third site took the lead from a named successor. It heard from the old leader that the term had ended, before it heard that the successor stood. The term after a hand-over now begins as the successor's round.
 
+## On separate machines
+
+Fifteen noisy machines ran 9f861ea8, which has these rules. Each figure is one run. `robbed-two-sites` cost 2.49 s, and the sites' return 2.0 s. **But load still ends terms.**
+
+- An overload still caused 19 elections. It began 7.7 s in, with links at 800 Mbit/s, with a hand-over for lossy links and with blame. A surplus excuses neither. A leader's own backlog may well be what loses its packets, so that hand-over is the next to excuse.
+- `phones` at the peak collapsed through evictions. That is not traced. A cluster that never carries its load has no surplus.
+
 ## Found on the way
+
+`noisy` at 0.8 of the capacity misses its bounds in 12 of 33 simulated seeds, with waits of up to 11 s. Without these rules 11 of the same 33 do.
 
 `TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` mostly kills replicas that have already stepped down, as its links became slow. In one seed of a trial build the coordinator's leader lasted until it was killed. Its payment then took 36 s, where 30 are promised:
 13 to elect, with round trips of 2 to 4 s, and 19 more to confirm. That is not traced.
