@@ -622,3 +622,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4801](4801-limits-of-turns.md) | What turns do not exclude | open |
 | [5100](5100-orders-larger-than-they-count.md) | One frame of orders stops a shard's leader | mended |
 | [5101](5101-reader-trusts-what-it-kept.md) | One flipped bit in a reader of sealed outcomes gives a wrong answer | mended |
+| [5200](5200-twin-vouches-for-a-coin.md) | A twin says that it has taken a receipt, with no turn | mended |
+| [5201](5201-sleep-between-two-marks.md) | A sound store that sleeps between its two marks doubts its sale | mended |
+| [5202](5202-controls-and-cut-offs-slip-past.md) | Freezes, limits and cut-offs slip past their checks | mended |
+| [5203](5203-loser-revokes-too-many.md) | A copy that loses revokes callers that nobody revoked | open |
