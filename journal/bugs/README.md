@@ -626,3 +626,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [5201](5201-sleep-between-two-marks.md) | A sound store that sleeps between its two marks doubts its sale | mended |
 | [5202](5202-controls-and-cut-offs-slip-past.md) | Freezes, limits and cut-offs slip past their checks | mended |
 | [5203](5203-loser-revokes-too-many.md) | A copy that loses revokes callers that nobody revoked | open |
+| [5300](5300-refusals-hold-up-other-providers.md) | One provider's refused calls hold up another's connection | open |
+| [5301](5301-old-questions-by-other-calls.md) | Only `Outcomes` counts a provider's old questions | open |
