@@ -890,3 +890,82 @@ Each verdict is by a reader who did not write the change, unless it says otherwi
 | `TestABurstEvictsNobody` | 8e14bf04: eight cores of its own, in place of twelve shared with three clusters | It is laxer: the same limits, with more processor. **Not restored, and cannot be until the new control gives it slack.** On three cores (its old share) of a crowded machine, at 8009f345, two runs gave 2.61 s, and 3.91 s with three elections, against 3 s. To restore it, delete `apart` in `internal/lab/ci/steps.go`. |
 | `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, `liveAndDie`, `victim` | a02e1368: a life waits for its share of 25 answers | As strict on safety, laxer on speed. **Restored without the race detector** (step `long`): lives go by the clock, and three runs confirmed 226 to 302 payments of the 100 needed, with 7 to 11 merges. **Not restored with the detector** (step `race`): the old form made 143 and 116 payments and exactly the one merge that it needs, in both runs on three crowded cores, so it would fail by chance. The power test demands no amount of work, so waiting only gives it more to check. |
 | `next`, `settle` and `settleTogether` of the independent client; `TestAStreamIsUsedSoonAfterItIsHeardAgain` | After `UNAVAILABLE` a payment goes to another site, as the protocol says ([4100](bugs/4100-the-checks-client-returns-to-a-cut-site.md)). The body of `next` is now `nextAvoiding`, and that test's stream has a site. | The test was wrong. It is as strict for a client that follows the protocol, with the same limits, load, faults and pauses. **It loses one chance catch:** a sound site that wrongly says `UNAVAILABLE` for a few seconds is no longer drawn again, and the payments that keep to one site catch that only at ten seconds. |
+
+### With level 3
+
+Three readers who wrote none of these changes judged them.
+
+| test | what changed | verdict, and why |
+|---|---|---|
+| `TestAListOfSharesReadsAsItsSharesDoOneByOne` | Gone. | Keep. It compared a quick reader of rows with `Share.Code`, and that reader is gone. `TestWorkIsWhatTheOrdersSay` compares today's reader with level 2's, at every cut and with a changed byte. |
+| `BenchmarkMessages` | Its Resolve is one run of all the payments, so the 500 went. It encodes at the newest level. | Keep. It asserts only that the frames decode, as before. Its figures are no longer comparable with earlier ones. |
+| `BenchmarkGenerator` | Its body moved to `generate`, which runs for `payday` and `phones`. | Keep. All its numbers are in the helper, unchanged. |
+| `flipInTag` | It found a missing outcome by a nil dereference, and not by `Fatal`. | Restored. It has its `Fatal` again. It flips the same bit, and now finds the tag in any live bucket. |
+| `flipRecord` | Its flip, with the 8, moved to `flipIn`. | Keep. The draws and the flip are the same. |
+| `TestTheKernelsForAVX2NeedNoAVX512` | Its body, with 0x62 and 0o600, moved to `needsNoAVX512`. | Keep. The assertions are the same, and now run for both curves. |
+| `TestTrapF11APaymentWeighsWhatItsP256SignaturesCost` | A P-256 signature weighs exactly 256 bytes, and not 2,048 or more. | Keep, as a change of the product's price. The test pins it exactly. Neither form shows that the price covers the cost, and this reading did not measure that. |
+| The simulator's `flipOutcome` and `flipAny` | They find tags in a bucket's lists. | Keep. `flipAny` now always finds a tag if there is one, where it could draw an empty part. Neither flips the index, as before. |
+| `TestLeaderStopsBeforeItActsOnAValueThatHasChanged`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` | Their paths follow the new fields, and the first has five more. | Keep. Each old value has its successor, and the assertions are the same. |
+| `TestNoBitOfAnAttemptAResolveOrAHashMakesOrLosesMoney` | `deciding` names `standings`, `numbers` and `missing`. | Keep. Those hold all that `decisions` and an attempt's standing held. |
+| `TestDamageThatNobodyTouchesIsFoundAndRepaired` | It flips the payment's own tag, and judges the repair by `Store.Get`. | Keep. It is stricter: the outcome must be confirmed, with its tail. |
+| `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment` | It copies the name to the other list, and points the index there. | Keep. It now also asserts that the store was fooled. |
+| `TestCorruptedMemoryIsNotSealed`, `TestSealingRunsBesideTheStoreAndOutlivesIt`, `FuzzSealed`, `TestVolumesTakeOnlyOneReader`, the outcome model's `Put`, `BenchmarkFresh` | They reach the new fields and calls. The first flips one name, and not one in each run. | Keep. The assertions are the same, and one flip is no easier to notice. |
+| `TestAnAnnouncementHasTheKeyAskedForAndIsNotTakenForOne`, `TestAStampIsNotCalledWrongForLackOfItsTail`, `TestAStampsVerdictDoesNotDependOnItsNeighbours` | A slot holds a key, and not a sealer. | Keep. The first now compares the whole key, and not its name. |
+| The coordinator's `carelessEntry` and `badEntries` | A decision has a list of attempts. | Keep. The draws and the first release's digest are unchanged. |
+| `TestWorkIsWhatTheOrdersSay`, `FuzzWork` | Their reference is a copy of level 2's codec. | Keep. They compare errors, bytes and sizes, at both levels. They did not see that a run could be empty (bug 5100), which `TestColumnsRefuseWhatRowsCouldNotSay` now does. |
+| `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `FuzzDecode` | They run at every level. The first counts the kinds that it has seen. | Keep. Every kind must still have a frame, and every cut of each is refused. |
+| `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | It sends each message in each of its kinds, and two new messages. | Keep. Level 0's frames are still among them. |
+| `TestCarelessOrdersGiveWhatTheFirstReleaseGave` | Its orders pass through each level's codec in turn. | Keep. The digest is still bccdaaf2's. |
+| `TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime` | Its reference is a model of maps, and one replica restarts from real checkpoints of level 2 or 3. | Keep. The model no longer shares the shard's way of holding coins. It compares votes, views, reservations and each coin. |
+| `TestSwapAtTheVoteAgainstAModel`, `TestACopyOfAWaitingLookUpTakesNoRoomInTheLog`, `TestASwapThatCannotBeUndoneReportsDamage`, and the stories that build orders or votes | New spellings. | Keep. The values and assertions are the same. |
+| The simulator's check of refused frames | With `--finalise`, it excuses a later level's frame that a node with an older map drops, also inside a relay. | Keep. The excuse needs that flag, which is new, and that error. Other runs are judged as before. |
+| `TestTheSizingTableIsWhatInitChooses`, `TestThePeakNeedsThreeHostsOfEightCoresAtEachSite`, `TestSmallHostsGetMoreGroups` | `fewestHosts` chooses a shard's memory as `init` does. | Keep. Their assertions are unchanged. |
+| Planted `busy-rejects`, `confirmed-before-admit`, `last-vote-numbers-the-attempt`, `reservation-lapses-between-attempts`, `stamp-unchecked`, `trap03-expired-by-proposed-time`, `trap05-refusal-is-a-vote`, `trap05-silence-is-a-vote`, `trap06-rejection-told-early`, `copy-brings-an-unsigned-order`, `complete-bucket-is-not-checked`, `one-bit-confirms-a-rejection`, `absent-volume-is-empty`, `look-up-without-barrier`, `absent-coin-was-not-listed` | Refitted. | Keep. Each plants the same mistake, and names the same test. |
+| Planted `each-piece-undoes-the-whole-part` | The pieces keep later outputs, where each had subtracted all of them. | Keep. The old mistake went with its mechanism, and the same story must catch the new one. The name no longer says what it does. |
+| `TestAMarkThatIsOwedIsSentAfterACrash` | It was deleted with owed marks. | It was laxer. **Restored,** as it stood: the next process's look sends the turn that was saved. |
+| `TestCallsThatWaitTogetherShareAMark` | At most 2 turns, for 4 payments of marks. The ledger gives a turn 100 ms, where a mark had 200. | The count is as strict, since two marks were four payments. Its 400 ms had become laxer. **Restored** to two round trips, which is 200 ms. |
+| `TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage` | The pending payment might be held, and then expire, after any lost page. | It was laxer. **Restored** for every page but those with the last turn or the fence's row, where holding is the new rule. The final balance is asserted as before. |
+| `TestACrashBeforeASalesMarkLeavesItOwed` | Gone. | As strict: a sale is no longer reported before its turn. `TestAStoreThatDiesAtAnyCommitOfASaleAndItsOldCopySellOnce` crashes at every commit, tries both orders, and wants exactly one sale. |
+| `TestALookGoesBesideAMarkThatIsFailing` | Gone. | It went with its mechanism, and so did its promise: a look now waits behind a turn that is failing. docs/wallet.md says that no key is called unpaid meanwhile. That costs time, and no answer. |
+| `TestACopyThatIsPausedInALookPaysNoKeyAgain` | Either copy may be the one that pays. It has 1 assertion, from 3. | As strict on money: exactly one call succeeds, and the payee has 1. The two that went said that the later copy wins, which is wrong once the paused one has won its turn. |
+| `TestACopyFromBeforeTheUpgradeLooksBackToItsLastLine`, `TestACopyOfAStoreThatWasMadeUnderAFastClockDoesNotSellTwice`, `TestACopyThatWasMadeUnderAFastClockWithNoUptimeDoesNotSellTwice`, `TestAStoreFromAnotherBootDoesNotTrustWhenItWasMade` | They run on a store that has had no turn. The sale of 7 is in `wantOutrun`, where the later copy only leaves marks. | As strict: the same clocks and the same doubt, and the old copy must take no turn. With a real sale, turns would pass them without any look for marks. |
+| `TestANewStoresFirstLookIsShort`, `TestMarksKeepTheirBytes` | They run on a store that has had no turn. | As strict: the same limit and the same ids. |
+| `TestABusyStoreLeavesNoMarkOwing`, `TestAMarkStaysOwedThoughSendingItFailsAgain` | `SendOwedMarks` of the same process sends the turn, and not `Close` or that of a new process. | Laxer, with the product, and the changelog gives the step. No reported sale or sent payment can be owed. The restored test above covers a restart. |
+| `TestACallWhoseOwnLookIsSlowPaysNoKeyThatIsPaidMeanwhile`, `TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice`, `TestTwoBusyCopiesDoNotBothPayAKey`, `TestAStoreThatIsLostBeforeItsSecondMarkIsNotHidden`, `TestACommandSellsOverRoundTripsOfFourSeconds` | Expected failures became ordinary tests. In the first, the later copy's call may fail. | Stricter. The payee must have exactly 1. They show this only at level 3. |
+| `mirrored` (wallet) | Its store begins converted. | As strict at level 3. **Laxer below it, and not restored:** the tests of faults no longer meet marks, which only `lastmarks_test.go` and a few others now try. Bug 5201 lay there. |
+| The wallet's `ledger` and its wrappers, the service's `obliging` and `gone`, the commands' `clusterAway` | They have `Advance`, with the hooks and delays that marks met. `ledgerAfar` gives a turn 100 ms. | As strict on faults. `TestMarksDoNotHoldUpABusyStoresPayments` keeps its 400 ms, which now has two turns and the payment in it, and no slack. |
+| `TestAKeyThatIsRepeatedWhileTheWalletIsStaleIsNeverTakenForNew`, `TestAForgottenKeyThatIsDatedAfreshPaysNoMore` | `Check` follows `Accept`. | As strict. Without it the takeover would doubt the key anyway. |
+| `TestAPaymentThatWaitsForItsDeviceLeavesNoMoreMarks`, `TestAnOrderThatWaitsForAnotherIssuerLeavesNoMoreMarks` | They count turns. | As strict: none is allowed. |
+| `TestATransferOfVersionFourThatLosesToItsCancellationMakesNobodyStale` | Its hook waits until the cancellation has settled. | As strict: it is the same moment, which is no longer the first call. |
+| `history.judge` (damage), `backupOf` | Each trial puts the cluster's turn back. A restored ledger shares its turns. | As strict: each trial lays the same files again. Restores of turns have a test of their own. |
+| `TestMarksShowADatabaseThatIsPutBackOnceEveryFileIsLost` | Renamed `TestADatabaseThatIsPutBackOnceEveryFileIsLostPaysNoKeyAgain`. | As strict: the same body. |
+| `TestABackupFromBeforeTheFirstMirrorIsStale`, `TestAWalletWhoseDirectoryIsPutBackIsStale`, `TestMirrorThatWasReplacedIsRefused` | The ledger loses its turns as well as its marks. | As strict. Turns would otherwise hide a broken note. |
+| Planted `wallet-crash-forgets-a-mark` | Gone. | It went with owed marks. Four planted bugs of turns are new. |
+| Planted `wallet-invalid-is-final`, `wallet-repeat-reports-an-open-sale`, `wallet-marks-by-a-stepped-clock`, `wallet-marks-share-a-coordinator`, `wallet-overlooks-a-later-copys-mark` | Refitted. The last three name other tests. | The same faults, by reading. |
+| `TestSoundListsThatResembleSlipsAreRead`, `TestADelimiterWithASpaceAfterItPushesNoAmountAlong` | Three sound lists now have the name quoted, empty or first. | Laxer on what must be read, on purpose: those bytes are also a slip that pays the wrong amount (bug 831). The changelog has the break. Every refusal stays, and a new test has five more. |
+| `TestACorrectedCopyOfAnUnfinishedListPaysNoLineAgain`, `TestAListIsNotPaidAgainUnderItsAlias`, `TestAListThatTheWalletHasFinishedByItselfIsNotPaidAgainUnderANewKey`, `TestLastMonthsReceiptsDoNotPassForAFinishedLists`, `TestLastMonthsReceiptsDoNotPassForAnUnfinishedLists`, `TestAListThatAnEarlierReleaseBeginsAfterTheUpgradeCountsAsUnfinished`, `TestAListThatIsCutShortAsItWaitsStillWaitsWhenItIsRepeated`, `TestAListWhoseRepeatsArePutOffIsNotTakenForAbandoned`, `TestAnUnfinishedListIsNotPaidAgainUnderANewKey`, `TestLastMonthsListDoesNotEndOneThatAnEarlierReleaseBegan`, `TestAListThatIsGivenUpPaysNoMoreAndHoldsUpNoOther`, `TestOnlyTheLostLinesOfAListArePaidUnderANewKey`, `TestAProgramsEditedCopyOfAnUnfinishedListIsRefused` | The call that means to pay the same lines again gives `After`. | As strict: no refusal or balance changed. A call without it is now refused too (bug 1004). |
+| `TestKilledServiceEndsWithExactBooks`, `BenchmarkService` | Each list's lines have references of their own. | As strict: the same calls, kills and books. |
+| `TestABanksDayAgainstTheDemo` | The bonus list is refused, and then paid with `--after`. | Stricter. |
+| `TestInitChoosesALayoutForARate`, `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | They give `--shard-memory-gib 8`. | As strict: the same assertions. The new choice has `TestInitChoosesLargeShardsWhereEachHasAHost`. |
+| `wantAClient` (released) | An earlier release must also refuse a store that has taken a turn, and leave it whole. | Stricter. |
+| the simulator's check of refused frames, in `newCluster` | With `--finalise` only, a frame of the new level that a peer drops because its map is behind is no violation. Then also such a frame inside a relay. | **It was too wide, and is narrowed.** It held from the start of the run, so it would have hidden a frame of level 3 that was sent before any map had that level. It now holds only once the level has been asked to rise. The relay adds nothing: the same error and level are required of the frame inside. Runs without `--finalise`, which are all that existed before, are judged as they were. |
+| `flipRecord`, `flipOutcome`, `flipAny` | The flip, with its 8, moved to `flipIn`. Tags are found in a bucket's lists. | As strict: one random bit of the same tag. `flipAny` now always finds a tag if there is one, where it could draw an empty part. It does not flip the bucket's new index. |
+| the simulator's `play`, `playRestore`, `end` and `drawLimits`; CI's step `sim` | Stores take turns beside the payments, and must all be answered. Large parts of a view go in pieces. 80 more seeds are finalised amid faults. | Stricter: no check, limit, fault or seed count was removed. A seed now draws another run. |
+| `stalls/testdata/sites.sh` | It logs each load's report and the machine's own stalls, and prints them after a failure. | As strict: no condition, load or timing changed, the exit status is kept, and nothing that it logs excuses a failure. It adds one small sync every 200 ms. |
+| the stories' `overTheWire` | It coded at the newest level, where it had coded at the oldest. | **Laxer, and restored:** no story on the stage still tried the bytes that a cluster sends until it is finalised. Each message now passes through level 2 and then level 3. |
+| `TestLeaderStopsBeforeItActsOnAValueThatHasChanged`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney`, `TestNoBitOfAnAttemptAResolveOrAHashMakesOrLosesMoney` | Their paths follow the new fields. | As strict: every old value has its successor among the paths, the first test has more, and the assertions are the same. |
+| `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestDamageThatNobodyTouchesIsFoundAndRepaired`, `flipInTag` | They reach an outcome in the bucket's lists. | Stricter: the first now checks that its harm took effect, and the second needs the right answer, and not only the tag. |
+| `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `FuzzDecode` | Every message is tried at every level, and there are more messages. | Stricter: every old frame is still sent, and every kind must still be covered. |
+| `TestAListOfSharesReadsAsItsSharesDoOneByOne` | Deleted. | It went with its mechanism, the quick reader `codeShares`. `TestWorkIsWhatTheOrdersSay` compares the reader of rows with the same reference, at every cut and with a changed byte. |
+| `TestWorkIsWhatTheOrdersSay`, `FuzzWork`, `sameAsOrders` | The reference is a copy of level 2's codec, in the test. | Stricter: the copy has the fields, bounds and sizes of 1952eb96, the old comparisons are kept, and level 3 is tried too. |
+| `BenchmarkMessages`, `BenchmarkGenerator` | The first resolves one run, without the 500. The second's body moved to `generate`, with all its numbers. | Neither asserts anything of speed. Figures of `BenchmarkMessages` are now of level 3, and cannot be compared with older ones. |
+| `TestTheKernelsForAVX2NeedNoAVX512` | Its body, with 0x62 and 0o600, moved to `needsNoAVX512`. | Stricter: the same check, for both curves. |
+| `TestTrapF11APaymentWeighsWhatItsP256SignaturesCost` | A P-256 signature weighs exactly 256 bytes, where it had to weigh 2,048 or more. | The price was lowered on purpose, with the cost, and the test pins the new one. It is no fault test. Without IFMA a signature still costs a validator about 47 µs, so the new price is low there, and no test floods a validator with P-256. |
+| `TestEveryExceptionalAdditionIsNoticedAndJudgedRightly` | It installs a beginning that it knows, and the last pair's second claim must now pass. | Stricter: it forces every addition that it did, and the first digits' too. That claim's sum is no longer the point at infinity, which the kind "the two terms cancel" still tries. |
+| `TestAFlippedBitInAConstantOrTheTableFailsNoSignature` | It sends four copies of each signature, and flips two more points. | Stricter: the same assertion, and it now reaches the lanes with AVX2. |
+| `TestAfterADisagreementOnP256TheLibraryJudgesEverySignature`, `TestAKeyOffTheCurveIsRefusedThoughTheSumMatches`, `TestAKeyOffTheCurveIsRefusedThoughTheEquationHolds`, `TestVerdictsAreRightForAnyHash`, `TestTheSumIsRightForAnyDigits`, `TestEquationsPauseWhileTheyWasteMoreThanTheySave`, `TestRareForgeriesLeaveOtherSignaturesTheirEquations`, `TestWycheproofsVectorsInEveryLane`, `FuzzAVX2AgreesWithTheLibrary`, and the tests of `validator/checker` and of stamps | They pass no hints, in new arguments. | As strict. A verifier now leaves hints in its claims, but Wycheproof's vectors are copied for each lane, so they still meet the lanes and not the equation. |
+| `TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks`, `TestNoLineCountsAsKeptUntilItsFilesNameIsDurable`, `askAbout` | They call the new signatures. | As strict: the same payments, bounds and assertions. |
+| `TestInitChoosesALayoutForARate`, `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`, `fewestHosts` | The first two name the old default for a shard's memory. The last chooses as `init` does. | As strict: the assertions are the same, and the new default has its own test. |
+| `TestSoundListsThatResembleSlipsAreRead`, `TestADelimiterWithASpaceAfterItPushesNoAmountAlong` | Three sound lists are spelt otherwise. | No refusal was dropped. The old spellings are now refused on purpose (bug 831), so the product accepts less, and the tests say so. |
+| `TestKilledServiceEndsWithExactBooks`, `BenchmarkService`, `TestABanksDayAgainstTheDemo` | Lists have their key in their references, or are paid with `--after`. | As strict: the kills, rates and checks are the same. A list that repeats a line is now refused on purpose (bug 1004), and the last test checks that too. |
+| the planted bugs `off-curve-key-is-accepted`, `p256-exception-is-believed`, `p256-key-is-off-the-curve`, `late-payment-is-probed-once`, `unknown-key-version-is-absent`, `absent-volume-is-empty`, `leader-without-a-majority-stays`, `two-sites-blame-a-leader`, `validators-blame-outlasts-its-leader` | Refitted to moved text. | As strict, by reading: each is the same mistake, and names the same test. |

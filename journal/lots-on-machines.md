@@ -97,3 +97,26 @@ Each look-up is logged and sent to four followers, and is asked at two sites. We
 2. **A new leader's first two seconds,** and those of a step from idle, carry less than the usual load.
 3. **Look-ups go through the shards' logs.** [Confirmations that a payee checks offline](offline-confirmations.md) would need none.
 4. **An audit takes 23 to 28 s,** where the aim is 15. It took 47 to 53. Three shards of 267 million coins also take about 15 s to load, and lengthen a site's return.
+
+## On one machine
+
+1952eb96 and 7c7205e6 took turns on a 32-thread EPYC without IFMA, with `payday` at 170,000 a second for 12 s, and links of 1,224 Mbit/s. No answer was wrong, and every audit balanced.
+The host was not quiet, and took more from 1952eb96 in the first set, so the ratio of 0.8 flatters the new code. The second set gives 0.87. The aim is 0.6.
+This machine was also slower than the last: 1952eb96 took 62 to 64 µs there.
+
+| | 1952eb96 | 7c7205e6 |
+|---|---|---|
+| no fault: cores that the host took | 3.5, 1.9, 1.2 | 0.6, 0, 0.1 |
+| p50; p99, ms | 902, 261, 258; 1,491, 458, 467 | 219, 210, 213; 467, 493, 338 |
+| server CPU, µs | 87.3, 79.0, 78.3 | 64.5, 59.9, 63.8 |
+| of which validators | 25.3, 25.1, 24.8 | 23.6, 21.3, 23.4 |
+| checkers | 15.8, 14.0, 13.9 | 10.0, 9.4, 10.0 |
+| coordinators | 21.7, 18.1, 17.9 | 14.5, 13.6, 14.3 |
+| shards | 23.7, 21.2, 21.1 | 15.8, 15.0, 15.5 |
+| `two-sites`: cores that the host took | 2.8, 0.7, 0.9 | 0.7, 1.4, 0.1 |
+| longest wait, ms | 15,517, 4,268, 1,882 | 1,380, 1,363, 1,354 |
+| the second set, no fault: cores that the host took | 5.2, 6.9, 6.1 | 8.0, 7.5, 7.3 |
+| longest wait, ms | 6,583, 974, 1,271 | 1,494, 852, 2,631 |
+| server CPU, µs | 101.7, 80.2, 79.2 | 69.9, 70.3, 66.2 |
+
+Validators gained least, and are now over a third of the cost. Coordinators and shards cost far more here than their own benchmarks say, and the benchmark still runs two of each.
