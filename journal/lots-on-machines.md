@@ -119,4 +119,4 @@ This machine was also slower than the last: 1952eb96 took 62 to 64 µs there.
 | longest wait, ms | 6,583, 974, 1,271 | 1,494, 852, 2,631 |
 | server CPU, µs | 101.7, 80.2, 79.2 | 69.9, 70.3, 66.2 |
 
-Validators gained least, and are now over a third of the cost. Coordinators and shards cost far more here than their own benchmarks say, and the benchmark still runs two of each.
+Validators gained least, and are now over a third of the cost. Coordinators and shards cost more here than in their own benchmarks.
