@@ -21,16 +21,23 @@ Figures are ns a payment, on a 32-thread EPYC without IFMA.
 | one index for a bucket's outcomes (8a5eff75) | 1,390; 1,374; 1,499 | 3,106; 2,968; 3,187 | 461; 455; 483 | 392; 385; 409 | quiet, in turn with the row above |
 | a term for each peer in the leader's sum (454a88ec) | 1,600; 1,388 | 2,000; 2,028 | 554; 451 | 483; 431 | another quiet machine: 8 s and 64 s of load |
 | fewer searches and calls (32017573) | 1,517; 1,232 | 1,888; 2,005 | 539; 444 | 424; 378 | in turn with the row above |
+| all, with places (bc47f1d6) | **1,118; 1,146; 1,091** | **1,861; 1,835; 1,745** | 442; 439; 436 | 347; 349; 341 | quiet, in turn with the row below |
+| before, again (d390b959) | 2,547; 2,911; 2,700 | 4,514; 4,974; 4,986 | | 376; 433; 393 | |
+
+Places were not timed by themselves. Runs of 8 s on two quiet machines, before and after, differ by 0.3 to 0.4 µs, some of which is the machines.
 
 Real processes ran `payday` at 170,000 a second on the quiet machine, with one coordinator and two shards, three times in turn. Figures are µs a payment. The host took 7.5 cores from the first run before, and at most 1.1 from the others.
 
-| | before (a3b41ce9) | after the first two steps (75e9f776) |
-|---|---|---|
-| the leader's goroutine, with Raft and its sends, in the first run's profile | 5.1 | 2.8 |
-| the leader's process | 6.9, 6.4, 6.1 | 5.2, 5.1, 4.9 |
-| the four followers | 7.1, 5.9, 5.1 | 5.4, 5.3, 5.0 |
+| | before (a3b41ce9) | after the first two steps (75e9f776) | before (d390b959) | after all (bc47f1d6) |
+|---|---|---|---|---|
+| the leader's goroutine, with Raft and its sends, by a profile | 5.1 | 2.8 | 4.6, 5.1, 4.6 | **2.2, 2.7, 2.4** |
+| the leader's process | 6.9, 6.4, 6.1 | 5.2, 5.1, 4.9 | 7.3, 7.2, 6.0 | **4.2, 4.9, 4.8** |
+| the four followers | 7.1, 5.9, 5.1 | 5.4, 5.3, 5.0 | 8.6, 6.4, 5.3 | **4.3, 4.8, 4.9** |
 
-**Neither aim is met.** Of the leader's 2.8 µs, applying the log was 0.9, taking in payments, questions and votes 1.0, and starting batches 0.4. Of the followers' 5, applying was 2.8, and the rest the disk, the network and the runtime.
+The last two columns are a second set of runs, in which the host took 4.7 cores from one run before and 0.7 from one after. The other roles became cheaper between those commits too, which leaves more of the caches to all.
+
+**Neither aim is met.** Of the leader's 2.4 µs, applying the log was 0.8, taking in payments, questions and votes 0.7, and starting batches 0.5. Its connections' goroutines took 0.55 for the lots. By that the goroutine is full at about 400,000 a second, but no run went above 170,000.
+Of the followers' 5 µs after the first two steps, applying was 2.8, and the rest the disk, the network and the runtime.
 What remains is spread thinly: each replica reads four lines at random for a payment, and the leader five more, mostly on small pages. A real cluster of 40 shards and 60 validators filled all 32 cores and did not finish, so that leader has no figure from real processes.
 
 ## The design
