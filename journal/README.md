@@ -25,7 +25,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | memory and disk | [audits of billions](audits-of-billions.md), [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [level 3](level-3.md), [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
 | speed | [one batch interval](one-interval.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [locks in the index](locks-in-the-index.md), [columns on the wire](columns-on-the-wire.md), [a coordinator of lots](lots.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [hints for signatures](hints.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
-| measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
+| measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [lots on separate machines](lots-on-machines.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
 | testing | [the simulator](simulator.md), [testing the restart rule](testing-the-restart-rule.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
 | the code | [the layout of the tree, its words and its size](tree.md), [parts that own their state](seams.md) | |
 
@@ -35,7 +35,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [A check of credit, the columns and the rules for leaders](checking-credit-and-columns.md) found no wrong answer, and two collapses where cores were short.
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
-- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [lots, columns and slices](lots-second-reading.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
+- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [lots, columns and slices](lots-second-reading.md), [turns and delivery](turns-second-reading.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
 - Others have read [the changes to replication](replication-review.md), and tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
 - The last reviews were of [the coin key, audits, wallets and P-256](last-review.md), of [failover and flow control](failover-review.md), and [a newcomer's trial](newcomer-trial.md).
 - The designs of [the stamps](stamps-review.md), [format 3](format-review.md) and [the restore](restore-review.md) were reviewed before they were built.
