@@ -136,3 +136,33 @@ func TestOnlyFirstCopiesAreConfirmedByTheirPlaces(t *testing.T) {
 		t.Errorf("%d and %d were confirmed by their places, and %v by their tags", len(byPlace[sender]), len(byPlace[asker]), byTag)
 	}
 }
+
+// Bug 4201.
+func TestInABacklogAQuestionJustAfterItsConfirmationNeedsNoEntry(t *testing.T) {
+	p := newPath(t, 2, 5)
+	p.leader.enter()
+	p.leader.leader.intake.questions.recent.watch(p.now, true)
+	p.leader.leave()
+	m := p.submit(1)
+	own, twin, later := m.Swaps[0].Ref, m.Swaps[0].Ref, m.Swaps[0].Ref
+	twin.Tail[0]++
+	later.Expiry += 100
+	p.take(m)
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: 1})
+	atOnce := func(ref protocol.Ref) bool {
+		p.lead(func() {
+			p.must(p.leader.Receive(p.now, p.validators[1], &protocol.Ask{Refs: []protocol.Ref{ref}, Serial: 1}))
+		})
+		defer func() { p.settle(); clear(p.answers) }()
+		return p.answers[protocol.Confirmed] > 0
+	}
+	if !atOnce(own) || atOnce(twin) || atOnce(later) {
+		t.Error("the payment is not confirmed at once, or another with its tag is")
+	}
+	for until := p.now + 2*recentTime; p.now < until; {
+		p.round()
+	}
+	if atOnce(own) {
+		t.Error("the confirmation is never forgotten")
+	}
+}

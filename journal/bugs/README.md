@@ -616,6 +616,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4100](4100-the-checks-client-returns-to-a-cut-site.md) | The independent check's client returns to a site that is cut off | mended |
 | [4101](4101-four-seeds-of-five-thousand.md) | Four seeds of 5,000 fail since the new control | open |
 | [4200](4200-a-slow-quorum-shrinks-the-windows.md) | A slow quorum shrank the windows, until little was settled | mended |
+| [4201](4201-late-questions-take-a-tenth-of-the-link.md) | In a backlog, late questions took a tenth of a full link | mended |
 | [4400](4400-the-lead-returns-to-a-black-hole.md) | The lead returns to a site that loses large packets | partly mended |
 | [4500](4500-limits-of-many-providers.md) | What many providers, plain calls and festivals still meet | open |
 | [4800](4800-chunk-loses-its-turns.md) | A chunk loses its turns while the level rises | mended |
