@@ -70,7 +70,7 @@ func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
 	}
 	reason := l.outcome(ref)
 	l.mu.Unlock()
-	if isMark := reason == api.Reason_REASON_INPUT_ABSENT && p.Outputs[0].Value == 1 && p.Inputs[0].Output == p.Outputs[0]; isMark { // or the payment that follows would never be sent
+	if isMark := reason == api.Reason_REASON_INPUT_ABSENT && len(p.Outputs) > 0 && p.Outputs[0].Value == 1 && p.Inputs[0].Output == p.Outputs[0]; isMark { // or the payment that follows would never be sent
 		return client.Result{Reason: reason}, nil
 	}
 	if err := run(l.after); err != nil {
