@@ -102,8 +102,13 @@ func (b *testBank) payList(key string, to ...string) {
 	must(ask[walletapi.PayListResponse](b, "PayList", in))
 }
 
+// holds counts the coins that are being merged too, since the service may begin a merge at any moment.
 func (b *testBank) holds(owner string) uint64 {
-	return must(ask[walletapi.GetOwnerResponse](b, "GetOwner", &walletapi.GetOwnerRequest{Owner: owner})).Owner.Balance.Spendable
+	balance := must(ask[walletapi.GetOwnerResponse](b, "GetOwner", &walletapi.GetOwnerRequest{Owner: owner})).Owner.Balance
+	if isMerging := balance.Reserved == balance.Change; isMerging {
+		return balance.Spendable + balance.Change
+	}
+	return balance.Spendable
 }
 
 func (b *testBank) waiting(destination string) (all []*walletapi.Delivery) {
