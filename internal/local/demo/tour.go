@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -119,14 +122,17 @@ func (d *demo) mint(ctx context.Context, issuer person) error {
 		}
 	}
 	what := fmt.Sprintf("%d of the issuer's %d keys mint %d", len(signers), len(keys), mintAmount)
-	_, err = d.narrate(what, func() (wallet.Payment, error) { return issuer.Submit(ctx, d.near, order) })
+	_, err = d.narrate(ctx, what, func() (wallet.Payment, error) { return issuer.Submit(ctx, d.near, order) })
 	return err
 }
 
-// narrate times a payment that ought to be confirmed, and returns its receipt.
-func (d *demo) narrate(what string, send func() (wallet.Payment, error)) (wallet.Receipt, error) {
+// narrate times a payment that ought to be confirmed, and returns its receipt. A slow machine can leave it pending, so send must be safe to repeat.
+func (d *demo) narrate(ctx context.Context, what string, send func() (wallet.Payment, error)) (wallet.Receipt, error) {
 	began := time.Now()
 	p, err := send()
+	for errors.Is(err, wallet.ErrPending) && sleep.For(ctx, timing.Repeat) {
+		p, err = send()
+	}
 	if err != nil {
 		return wallet.Receipt{}, fmt.Errorf("%s: %w", what, err)
 	}
@@ -140,7 +146,8 @@ func (d *demo) narrate(what string, send func() (wallet.Payment, error)) (wallet
 
 func (d *demo) pay(ctx context.Context, from person, name string, to money.Owner, amount uint64) (wallet.Receipt, error) {
 	what := fmt.Sprintf("%s pays %s %d", from.name, name, amount)
-	return d.narrate(what, func() (wallet.Payment, error) { return from.Pay(ctx, d.near, to, amount) })
+	key := wallet.WithKey(rand.Text())
+	return d.narrate(ctx, what, func() (wallet.Payment, error) { return from.Pay(ctx, d.near, to, amount, key) })
 }
 
 func (d *demo) payAndReceive(ctx context.Context, from, to person, amount uint64) error {
