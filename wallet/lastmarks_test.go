@@ -5,11 +5,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -168,6 +171,35 @@ func TestAStoreIsConvertedWhileEitherOfTwoCoordinatorsIsAway(t *testing.T) {
 			wantErrorIs(t, errorOf(w.Receive(ctx, ledgerInPart{l, away}, l.give(w.Address(), 1, 7)[0])), nil)
 			check(old.store.LookAsOf1952eb96(ctx, l))
 			wantErrorIs(t, must(old.Balance()).Err(), wallet.ErrStale)
+		})
+	}
+}
+
+// unready is a cluster that can tell no outcome for a while, from the time that it has answered so many questions.
+type unready struct {
+	*ledger
+	answers atomic.Int64
+	until   time.Time
+}
+
+func (u *unready) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Result, error) {
+	if u.answers.Add(-1) < 0 && time.Now().Before(u.until) {
+		return slices.Repeat([]client.Result{{Reason: api.Reason_REASON_UNAVAILABLE}}, len(refs)), nil
+	}
+	return u.ledger.Outcomes(ctx, refs...)
+}
+
+// A payment waits for any later turn for as long as its caller lets it.
+func TestAPaymentWaitsOutAnOutageAtAnyStepOfItsFirstTurn(t *testing.T) {
+	for answers := range int64(9) { // after which the turn is won
+		synctest.Test(t, func(t *testing.T) {
+			l, w := newLedger(), released(t)
+			order := signed(must(w.PrepareMint(t.Context(), l, w.Address(), 1000, 0)))
+			u := &unready{ledger: l, until: time.Now().Add(40 * time.Second)}
+			u.answers.Store(1 + answers) // the first is about the order
+			if p, err := w.Submit(t.Context(), u, order); err != nil || !p.Result.Confirmed() {
+				t.Errorf("after %d answers: %v, %v", answers, p.Result, err)
+			}
 		})
 	}
 }

@@ -114,10 +114,15 @@ func (m marks) refs(all []markName, t twin) []money.Ref {
 	return mapAll(all, func(name markName) money.Ref { _, ref := m.payment(name, t); return ref })
 }
 
+var errMarksUnanswered = errors.New("part of the cluster is not answering")
+
 func answered(results []client.Result, err error) ([]api.Reason, error) {
 	if errors.Is(err, errUnchecked) {
 		return nil, err
-	} else if err != nil || slices.ContainsFunc(results, isUnanswered) {
+	} else if err == nil && slices.ContainsFunc(results, isUnanswered) {
+		err = errMarksUnanswered
+	}
+	if err != nil {
 		return nil, passing(errors.Join(errUnchecked, err))
 	}
 	return mapAll(results, func(r client.Result) api.Reason { return r.Reason }), nil
@@ -145,16 +150,16 @@ func (m marks) leave(ctx context.Context, t twin, all ...markName) error {
 	for _, name := range all {
 		p, ref := m.payment(name, t)
 		p.Sign(m.key)
-		result, err := submitKept(ctx, m.cluster, p.Encode())
-		if err == nil {
-			result, err = askOutcome(ctx, m.cluster, ref, errors.New("no two sites say that the cluster has the wallet's mark"))
+		if _, err := submitKept(ctx, m.cluster, p.Encode()); err != nil {
+			return err
 		}
+		reasons, err := answered(outcomes(ctx, m.cluster, []money.Ref{ref}, isUnanswered))
 		if err != nil {
 			return err
-		} else if result.Reason == api.Reason_REASON_EXPIRED {
+		} else if reasons[0] == api.Reason_REASON_EXPIRED {
 			return errMistimed
-		} else if !isMarked(result.Reason) {
-			return fmt.Errorf("the cluster has not kept the wallet's mark, and calls it %s", result)
+		} else if !isMarked(reasons[0]) {
+			return fmt.Errorf("no two sites say that the cluster has the wallet's mark, which is %s", client.Result{Reason: reasons[0]})
 		}
 	}
 	return nil

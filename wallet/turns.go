@@ -127,7 +127,10 @@ func (s *Store) runRounds() {
 		if r == nil {
 			return
 		}
-		r.won, r.err = s.runRound(r.ctx, r.cluster, r.takes)
+		// A turn that needs marks waits out an outage, as any other does in [askUntilDecided].
+		for again := true; again; again = r.takes && errors.Is(r.err, errMarksUnanswered) && sleep.For(r.ctx, askAgainInterval) {
+			r.won, r.err = s.runRound(r.ctx, r.cluster, r.takes)
+		}
 		r.cancel()
 		close(r.done)
 	}
