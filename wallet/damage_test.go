@@ -189,7 +189,20 @@ func targets(t testing.TB) []target {
 	return []target{{alone, alone.path}, {both, both.path}, {both, both.mirror}}
 }
 
+// keepFilesInMemory does so if the system can. An input syncs dozens of times, and the fuzzer takes one that a busy disk holds up for hung.
+func keepFilesInMemory(f *testing.F) {
+	dir, err := os.MkdirTemp("/dev/shm", "kestrel-fuzz")
+	if err != nil {
+		return
+	}
+	f.Cleanup(func() { os.RemoveAll(dir) })
+	for _, variable := range []string{"TMPDIR", "GOTMPDIR", "XDG_CACHE_HOME"} {
+		f.Setenv(variable, dir)
+	}
+}
+
 func FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss(f *testing.F) {
+	keepFilesInMemory(f)
 	all := targets(f)
 	for i := range uint8(18) {
 		f.Add(i, i/3, uint16(i), uint16(10), []byte{1})
