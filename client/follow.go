@@ -87,6 +87,7 @@ func (l *listing) admits(certificate *x509.Certificate) bool {
 func (c *Client) followValidators() {
 	ticker := time.NewTicker(followInterval)
 	defer ticker.Stop()
+	c.planReshuffle()
 	for limit, askedAt := followInterval, c.now(); ; {
 		select {
 		case <-ticker.C:
@@ -107,8 +108,8 @@ func (c *Client) followValidators() {
 	}
 }
 
-// upToDate reports whether the streams show that no site has more to tell than the client knows. A thief can only make it
-// false, since each site speaks for itself. It also compares the sites' times with ours.
+// upToDate reports whether the streams show that no site has more to tell than the client knows. One honest validator
+// makes it false, and [Client.followUnused] is for when it hears none. It also compares the sites' times with ours.
 func (c *Client) upToDate() bool {
 	held, proven := c.roster.held(), c.roster.proven()
 	if held == nil || held.discredited(proven) || c.leads.agreed.Load() > 0 {
@@ -143,11 +144,20 @@ func (c *Client) seekRolls() {
 				return
 			}
 			defer conn.Close()
-			if response, err := newValidator(conn, "", address).provider.Info(ctx, connect.NewRequest(&api.InfoRequest{})); err == nil {
-				c.roster.prove(c.newerRoll(c.roster.proven(), &listing{roll: response.Msg.Roll}))
-			}
+			c.askRoll(newValidator(conn, "", address))
 		})
 	}
+}
+
+// askRoll reports whether a validator has answered, and takes its roll if that is newer.
+func (c *Client) askRoll(v validator) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, firstAnswerTimeout)
+	defer cancel()
+	response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+	if err == nil {
+		c.roster.prove(c.newerRoll(c.roster.proven(), &listing{roll: response.Msg.Roll}))
+	}
+	return err == nil
 }
 
 // learnValidators asks every site for the list, and returns what enough of them said, or nil. A majority of the

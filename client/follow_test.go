@@ -49,6 +49,26 @@ func (s *listingSite) Coins(ctx context.Context, r *connect.Request[api.CoinsReq
 	return s.fakeSite.Coins(ctx, r)
 }
 
+func startListingSite(t *testing.T, authority *pki.Authority, node protocol.Node) *listingSite {
+	credential, _ := authority.IssueNode(node, 1, "127.0.0.1")
+	site := &listingSite{authority: authority}
+	site.version.Store(money.Version)
+	_, handler := apiconnect.NewProviderServiceHandler(site)
+	site.server = httptest.NewUnstartedServer(handler)
+	site.server.Listener.Close()
+	listener, err := memnet.Listen(t)
+	if err != nil {
+		t.Fatal(err)
+	}
+	site.server.Listener = listener
+	site.server.EnableHTTP2, site.server.TLS = true, credential.ServerConfig()
+	site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	site.server.StartTLS()
+	t.Cleanup(site.server.Close)
+	site.entry = &api.ValidatorAddress{Site: node.Site.String(), Address: site.server.Listener.Addr().String(), Serial: credential.Serial}
+	return site
+}
+
 // startWithThief starts five sites. The client's home says that it is every site's only validator, in the largest version.
 func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
@@ -56,22 +76,7 @@ func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	config = client.Config{Network: network, TLS: provider.ClientConfig(), StateDir: t.TempDir(), Dial: memnet.Dialer(t)}
 	lie := &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
 	for at := range protocol.Site(protocol.Sites) {
-		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")
-		site := &listingSite{authority: authority}
-		site.version.Store(money.Version)
-		_, handler := apiconnect.NewProviderServiceHandler(site)
-		site.server = httptest.NewUnstartedServer(handler)
-		site.server.Listener.Close()
-		listener, err := memnet.Listen(t)
-		if err != nil {
-			t.Fatal(err)
-		}
-		site.server.Listener = listener
-		site.server.EnableHTTP2, site.server.TLS = true, credential.ServerConfig()
-		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-		site.server.StartTLS()
-		t.Cleanup(site.server.Close)
-		site.entry = &api.ValidatorAddress{Site: at.String(), Address: site.server.Listener.Addr().String(), Serial: credential.Serial}
+		site := startListingSite(t, authority, protocol.Node{Role: protocol.Validator, Site: at})
 		sites, config.Sites = append(sites, site), append(config.Sites, client.Site{Name: at.String(), Validators: []string{site.entry.Address}})
 		lie.Validators = append(lie.Validators, &api.ValidatorAddress{Site: at.String(), Address: sites[0].entry.Address, Serial: sites[0].entry.Serial})
 	}

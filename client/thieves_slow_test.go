@@ -14,6 +14,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/memnet"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
@@ -124,4 +125,37 @@ func TestAClientLeavesAFalseListOnceAnHonestSiteAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 5400. Each site has two validators. The five that an idle client uses are revoked, and go on giving the list from before.
+func TestAnIdleClientLearnsInSecondsThatAllItsValidatorsAreRevoked(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		all, config := startWithThief(t)
+		for at := range protocol.Site(protocol.Sites) {
+			second := startListingSite(t, all[0].authority, protocol.Node{Role: protocol.Validator, Group: 1, Site: at})
+			all, config.Sites[at].Validators = append(all, second), append(config.Sites[at].Validators, second.entry.Address)
+		}
+		give(signedList(1, all, mapReplicas(0, 1, 2)), all...)
+		c := dial(t, config)
+		defer c.Close()
+		var thieves, honest []*listingSite
+		for _, v := range all {
+			if v.asked.Load() > 0 {
+				thieves = append(thieves, v)
+			} else {
+				honest = append(honest, v)
+			}
+		}
+		if len(thieves) != protocol.Sites {
+			t.Fatalf("the client uses %d validators", len(thieves))
+		}
+		time.Sleep(10 * time.Second)
+		give(signedList(2, honest, mapReplicas(0, 1, 2)), honest...)
+		time.Sleep(3 * time.Second)
+		for _, thief := range thieves {
+			if asksThief(t, c, thief) {
+				t.Errorf("the client still asks the thief at %s", thief.entry.Site)
+			}
+		}
+	})
 }

@@ -36,7 +36,7 @@ func askAbout(ctx context.Context, c *Client, serve func(context.Context, valida
 	return err
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
+func sleepFor(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
 		return nil
@@ -60,7 +60,7 @@ func TestQuestionsOnAFullLinkAreNotSentToEverySite(t *testing.T) {
 			queue := max(time.Until(free), 0) + eachTakes
 			free, copies, longestQueue = time.Now().Add(queue), copies+1, max(longestQueue, queue)
 			mu.Unlock()
-			return sleep(ctx, queue+100*time.Millisecond)
+			return sleepFor(ctx, queue+100*time.Millisecond)
 		}
 		var asking sync.WaitGroup
 		for range callers {
@@ -85,7 +85,7 @@ func TestQuestionsThatGetNoAnswerDoNotKeepTheWindow(t *testing.T) {
 		c, began := fiveSites(t, 1), time.Now()
 		err := askAbout(t.Context(), c, func(ctx context.Context, v validator) error {
 			if v.site < "c" {
-				return sleep(ctx, time.Hour)
+				return sleepFor(ctx, time.Hour)
 			}
 			return nil
 		})
@@ -120,7 +120,7 @@ func TestAClientThatOnlyAsksGetsAllThatItsLinkCarries(t *testing.T) {
 		var asking sync.WaitGroup
 		for range perSecond * seconds {
 			asking.Go(func() {
-				if err := askAbout(t.Context(), c, func(ctx context.Context, _ validator) error { return sleep(ctx, 180*time.Millisecond) }); err != nil {
+				if err := askAbout(t.Context(), c, func(ctx context.Context, _ validator) error { return sleepFor(ctx, 180*time.Millisecond) }); err != nil {
 					t.Error(err)
 				}
 			})

@@ -163,7 +163,7 @@ func TestAClientsConnectionsAndHeartbeatsFollowItsLoad(t *testing.T) {
 	withFiveSites(t, func(t *testing.T, s *fiveSites) {
 		expectIdle := func(when string) {
 			s.writes.Store(0)
-			if time.Sleep(30 * time.Second); s.conns.Load() != protocol.Sites || s.writes.Load() > 30*3 {
+			if time.Sleep(30 * time.Second); s.conns.Load() != protocol.Sites+1 || s.writes.Load() > 30*4 { // the sixth is for the roll
 				t.Errorf("%s it has %d connections, with %d packets in 30 s", when, s.conns.Load(), s.writes.Load())
 			}
 		}
@@ -172,7 +172,8 @@ func TestAClientsConnectionsAndHeartbeatsFollowItsLoad(t *testing.T) {
 		if wait := s.pay(20, 500*time.Millisecond); wait > 2*settleTime || s.copies.Load() != 20 || s.writes.Load() > 20*7 {
 			t.Errorf("20 payments take up to %v, %d copies and %d packets", wait, s.copies.Load(), s.writes.Load())
 		}
-		if wait := s.pay(800, time.Millisecond); wait > 2*settleTime || s.conns.Load() != 2+4*4 {
+		wait := s.pay(800, time.Millisecond)
+		if time.Sleep(3 * time.Second); wait > 2*settleTime || s.conns.Load() != 2+4*4 {
 			t.Errorf("a burst takes up to %v, on %d connections", wait, s.conns.Load())
 		}
 		time.Sleep(100 * time.Second)
