@@ -2,7 +2,7 @@
 //
 // That server passes every frame through three goroutines, and makes two writes for a call. Here one goroutine reads a
 // connection (read.go), a handler encodes its own frames, and whoever finds no write under way writes all that have gathered (write.go).
-// Frames and headers are parsed and checked by golang.org/x/net/http2. There is no push, priority or "100 Continue".
+// Frames and headers are parsed and checked by golang.org/x/net/http2. There is no push or priority.
 //
 // What a connection can make the server hold is bounded:
 //
@@ -106,7 +106,7 @@ func (s *Server) newConn(ctx context.Context, server *http.Server, socket *tls.C
 	c.reader.SetMaxReadFrameSize(uint32(s.MaxFrameBytes))
 	c.reader.SetReuseFrames()
 	o := &c.out
-	o.unwritten, o.room.L = new(bytes.Buffer), &c.mu
+	o.unwritten, o.waiting = new(bytes.Buffer), map[*stream]int{}
 	o.framer, o.encoder = http2.NewFramer(o, nil), hpack.NewEncoder(&o.block)
 	o.window, o.streamWindow = initialWindowBytes, initialWindowBytes
 	return c
@@ -172,6 +172,9 @@ func (c *conn) watch() {
 		} else if passed(s.readBy) {
 			s.failReads(os.ErrDeadlineExceeded)
 		}
+	}
+	if c.leaving && c.out.writing { // the last answers have yet to reach the socket
+		c.noteIdle()
 	}
 	pinged := c.pingedAt.After(c.heardAt)
 	switch {

@@ -30,17 +30,21 @@ type rig struct {
 	wide     atomic.Int64 // connections
 }
 
-func serve(t testing.TB, silence time.Duration, handler http.HandlerFunc) *rig {
+func serve(t testing.TB, silence time.Duration, handler http.HandlerFunc, changes ...func(*Server)) *rig {
 	r := &rig{Server: httptest.NewUnstartedServer(handler)}
 	r.EnableHTTP2, r.Config.MaxHeaderBytes, r.Config.ErrorLog = true, 8<<10, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-	(&Server{MaxStreams: maxStreams, MaxFrameBytes: 64 << 10, WideWindowBytes: wideBytes, Silence: silence, Log: slog.New(slog.DiscardHandler),
+	server := &Server{MaxStreams: maxStreams, MaxFrameBytes: 64 << 10, WideWindowBytes: wideBytes, Silence: silence, Log: slog.New(slog.DiscardHandler),
 		Widen: func(context.Context) (func(), bool) {
 			if !r.mayWiden.Load() {
 				return nil, false
 			}
 			r.wide.Add(1)
 			return func() { r.wide.Add(-1) }, true
-		}}).Install(r.Config)
+		}}
+	for _, change := range changes {
+		change(server)
+	}
+	server.Install(r.Config)
 	r.StartTLS()
 	t.Cleanup(func() { r.CloseClientConnections(); r.Close() })
 	return r

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 )
 
@@ -99,10 +100,11 @@ func (c *conn) takeFrame(frame http2.Frame) error {
 	case *http2.DataFrame:
 		return c.takeData(f, s)
 	case *http2.WindowUpdateFrame:
+		defer c.out.wake()
 		if id == 0 {
-			return c.out.allow(&c.out.window, int64(f.Increment))
+			return allow(&c.out.window, int64(f.Increment))
 		} else if s != nil {
-			return c.out.allow(&s.sendWindow, int64(f.Increment))
+			return allow(&s.sendWindow, int64(f.Increment))
 		}
 	case *http2.RSTStreamFrame:
 		if s != nil {
@@ -129,6 +131,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 	if f.NumSettings() > maxSettings || f.HasDuplicates() {
 		return errProtocol
 	}
+	defer c.out.wake()
 	defer c.out.framer.WriteSettingsAck()
 	return f.ForeachSetting(func(setting http2.Setting) error {
 		if err := setting.Valid(); err != nil {
@@ -141,7 +144,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 			growth := int64(setting.Val) - c.out.streamWindow
 			c.out.streamWindow += growth
 			for _, s := range c.streams {
-				if err := c.out.allow(&s.sendWindow, growth); err != nil {
+				if err := allow(&s.sendWindow, growth); err != nil {
 					return err
 				}
 			}
@@ -159,8 +162,10 @@ func (c *conn) takeHeaders(f *http2.MetaHeadersFrame, s *stream) error {
 		return s.noteWhole()
 	case s != nil:
 		return refuse(http2.ErrCodeProtocol)
-	case f.StreamID <= c.lastID || c.leaving: // they crossed the stream's end, or GOAWAY
+	case c.leaving, f.StreamID <= c.lastID && len(f.PseudoFields()) == 0: // they crossed GOAWAY, or are trailers that crossed the stream's end
 		return nil
+	case f.StreamID <= c.lastID:
+		return errProtocol
 	case len(c.streams) >= c.MaxStreams || c.handlers >= 2*c.MaxStreams:
 		return refuse(http2.ErrCodeRefusedStream)
 	}
@@ -175,11 +180,14 @@ func (c *conn) takeHeaders(f *http2.MetaHeadersFrame, s *stream) error {
 		handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge) })
 	}
 	r.Body, s.expected, s.response.bodiless = (*body)(s), r.ContentLength, r.Method == http.MethodHead
+	expectsContinue := httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue") // the handler may change the headers
 	c.streams[s.id] = s
 	c.handlers++
 	go s.run(handler, r)
 	if f.StreamEnded() {
 		return s.noteWhole()
+	} else if expectsContinue {
+		s.sendContinue()
 	}
 	return nil
 }

@@ -147,6 +147,14 @@ func (r *response) sendHeaders(trailers, last bool) error {
 	return nil
 }
 
+// sendContinue tells the peer to send its body. The windows bound that already, so it need not wait for the handler.
+func (s *stream) sendContinue() {
+	o := &s.conn.out
+	o.block.Reset()
+	_ = o.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(http.StatusContinue)})
+	_ = o.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: o.block.Bytes(), EndHeaders: true})
+}
+
 func (s *stream) sendData(data []byte, last bool) error {
 	for o := &s.conn.out; len(data) > 0 || last; {
 		n, err := s.awaitRoom(min(len(data), initialFrameBytes))
@@ -165,11 +173,14 @@ func (s *stream) sendData(data []byte, last bool) error {
 
 // awaitRoom returns how many of some bytes of data may be sent now. That is at least one, if any are wanted.
 func (s *stream) awaitRoom(wanted int) (int, error) {
-	for c := s.conn; s.failure == nil; c.out.room.Wait() {
-		if n := int(max(min(int64(wanted), c.out.window, s.sendWindow), 0)); c.out.unwritten.Len() < fullBytes && (n > 0 || wanted == 0) {
+	for o := &s.conn.out; s.failure == nil; {
+		if n, ready := o.roomFor(s, wanted, o.window); ready {
 			return n, nil
 		}
-		c.flushSoon()
+		s.conn.flushSoon()
+		o.waiting[s] = wanted
+		s.writable.Wait()
+		delete(o.waiting, s)
 	}
 	return 0, s.failure
 }

@@ -28,6 +28,7 @@ type stream struct {
 	whole              bool  // the request has all come
 	readError          error
 
+	writable   sync.Cond
 	sendWindow int64
 	response   response
 }
@@ -35,7 +36,7 @@ type stream struct {
 func (c *conn) newStream(id uint32) *stream {
 	s := &stream{conn: c, id: id, open: c.WideWindowBytes, sendWindow: c.out.streamWindow}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	s.readable.L, s.response = &c.mu, response{stream: s, header: http.Header{}}
+	s.readable.L, s.writable.L, s.response = &c.mu, &c.mu, response{stream: s, header: http.Header{}}
 	return s
 }
 
@@ -64,7 +65,11 @@ func (s *stream) end(why error) {
 	delete(s.conn.streams, s.id)
 	s.failReads(why)
 	s.cancel()
-	s.conn.out.room.Broadcast()
+	if _, waits := s.conn.out.waiting[s]; waits {
+		delete(s.conn.out.waiting, s)
+		s.writable.Signal()
+		s.conn.out.wake()
+	}
 	s.conn.noteIdle()
 }
 

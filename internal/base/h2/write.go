@@ -3,7 +3,6 @@ package h2
 import (
 	"bytes"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -26,9 +25,9 @@ type output struct {
 	block   bytes.Buffer // of headers
 
 	unwritten, spare *bytes.Buffer
-	writing          bool      // somebody has undertaken to write all that is unwritten
-	room             sync.Cond // there may be more in a window, or in unwritten
-	renewed          time.Time // the socket's deadline
+	writing          bool            // somebody has undertaken to write all that is unwritten
+	waiting          map[*stream]int // for room, with how many bytes of data each wants
+	renewed          time.Time       // the socket's deadline
 
 	window       int64 // what the peer will take, on all streams together
 	streamWindow int64 // and on a new one
@@ -38,12 +37,29 @@ type output struct {
 func (o *output) Write(frame []byte) (int, error) { return o.unwritten.Write(frame) }
 
 // allow adds to one of the peer's windows.
-func (o *output) allow(window *int64, bytes int64) error {
+func allow(window *int64, bytes int64) error {
 	if *window += bytes; *window > maxWindowBytes {
 		return errFlowControl
 	}
-	o.room.Broadcast()
 	return nil
+}
+
+// roomFor returns how many of some bytes of data a stream may send now, out of the connection's window, and whether it need not wait.
+func (o *output) roomFor(s *stream, wanted int, window int64) (int, bool) {
+	n := int(max(min(int64(wanted), window, s.sendWindow), 0))
+	return n, o.unwritten.Len() < fullBytes && (n > 0 || wanted == 0)
+}
+
+// wake shares out the room among the handlers that wait, and wakes only those that get some. One small frame could else wake hundreds.
+// It must follow whatever makes room, or keeps a handler from using its share: a change of a window, a write, and a stream's end.
+func (o *output) wake() {
+	window := o.window
+	for s, wanted := range o.waiting {
+		if n, ready := o.roomFor(s, wanted, window); ready {
+			window -= int64(n)
+			s.writable.Signal()
+		}
+	}
 }
 
 // flushSoon has the frames written by another goroutine.
@@ -78,7 +94,7 @@ func (c *conn) write() {
 	if o.unwritten, o.spare = o.spare, nil; o.unwritten == nil {
 		o.unwritten = new(bytes.Buffer)
 	}
-	o.room.Broadcast()
+	o.wake()
 	c.mu.Unlock()
 	if now := time.Now(); now.Sub(o.renewed) > c.Silence/16 { // not at each write, since it is not free
 		o.renewed = now
