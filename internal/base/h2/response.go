@@ -185,9 +185,12 @@ func (s *stream) awaitRoom(wanted int) (int, error) {
 	return 0, s.failure
 }
 
-// finish closes a stream whose response has all been sent. The peer need send no more of its request.
+// finish closes a stream whose response has all been sent. If its request goes on, the peer is soon told to stop.
 func (s *stream) finish() {
-	if !s.whole {
+	if c := s.conn; !s.whole && len(c.stopAt) < c.MaxStreams {
+		c.stopAt[s.id] = time.Now().Add(stopAfter)
+		c.watchBy(c.stopAt[s.id])
+	} else if !s.whole {
 		s.reset(http2.ErrCodeNo, errFinished)
 	}
 	s.end(errFinished)
