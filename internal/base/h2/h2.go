@@ -58,8 +58,6 @@ const (
 	maxWindowBytes = 1<<31 - 1
 	// lingerTime lets the last frames arrive. A socket that is closed with bytes unread may lose them.
 	lingerTime = time.Second
-	// stopAfter keeps a stream's reset apart from its response. If they come together, curl drops the response.
-	stopAfter = lingerTime / 4
 )
 
 var (
@@ -83,9 +81,8 @@ type conn struct {
 	greeted        bool          // the peer's settings have come
 
 	mu       sync.Mutex
-	streams  map[uint32]*stream   // that are open
-	stopAt   map[uint32]time.Time // for the streams that have been answered, and whose requests go on
-	handlers int                  // that are running
+	streams  map[uint32]*stream // that are open
+	handlers int                // that are running
 	lastID   uint32
 	leaving  bool // GOAWAY has been sent
 	closed   bool
@@ -101,7 +98,7 @@ func (s *Server) newConn(ctx context.Context, server *http.Server, socket *tls.C
 	now, state := time.Now(), socket.ConnectionState()
 	c := &conn{
 		Server: s, ctx: ctx, socket: socket, raw: socket.NetConn(), handler: handler, idleTimeout: server.IdleTimeout, maxHeaderBytes: server.MaxHeaderBytes,
-		reader: http2.NewFramer(nil, socket), streams: map[uint32]*stream{}, stopAt: map[uint32]time.Time{}, heardAt: now, idleAt: now, watchAt: now.Add(s.Silence),
+		reader: http2.NewFramer(nil, socket), streams: map[uint32]*stream{}, heardAt: now, idleAt: now, watchAt: now.Add(s.Silence),
 		template: &http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, TLS: &state, RemoteAddr: socket.RemoteAddr().String()},
 		window:   window{size: initialWindowBytes, open: initialWindowBytes},
 	}
@@ -174,12 +171,6 @@ func (c *conn) watch() {
 			s.reset(http2.ErrCodeInternal, os.ErrDeadlineExceeded)
 		} else if passed(s.readBy) {
 			s.failReads(os.ErrDeadlineExceeded)
-		}
-	}
-	for id, at := range c.stopAt {
-		if passed(at) {
-			delete(c.stopAt, id)
-			_ = c.out.framer.WriteRSTStream(id, http2.ErrCodeNo)
 		}
 	}
 	if c.leaving && c.out.writing { // the last answers have yet to reach the socket

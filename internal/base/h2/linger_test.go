@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -34,22 +35,24 @@ func onPipe(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *peer)
 	})
 }
 
-// Bug 5401. Curl 7.88 drops a response that comes together with a reset.
-func TestAnEarlyAnswerIsFollowedByAResetOnlyIfTheRequestGoesOn(t *testing.T) {
-	onPipe(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, func(t *testing.T, p *peer) {
-		ends, cancels, goesOn := p.open(), p.open(), p.open()
-		for range 3 {
-			await[*http2.HeadersFrame](t, p)
-		}
-		began := time.Now()
-		p.WriteData(ends, true, []byte("body"))
-		p.WriteRSTStream(cancels, http2.ErrCodeCancel)
-		p.WriteData(goesOn, false, []byte("body"))
-		if reset := await[*http2.RSTStreamFrame](t, p); reset.StreamID != goesOn || reset.ErrCode != http2.ErrCodeNo || time.Since(began) != stopAfter {
-			t.Errorf("got %v after %v", reset, time.Since(began))
-		}
-		if reset := await[*http2.RSTStreamFrame](t, p); reset != nil {
-			t.Errorf("got %v too", reset)
+// Bug 5401. Curl 7.88 drops a response that comes in one record of TLS with its stream's reset.
+func TestAnEarlyAnswerIsWrittenBeforeItsStreamIsReset(t *testing.T) {
+	onPipe(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusForbidden) }, func(t *testing.T, p *peer) {
+		p.open()
+		synctest.Wait()
+		for record, answered := make([]byte, initialFrameBytes), false; ; {
+			frames, answeredBefore := http2.NewFramer(nil, bytes.NewReader(record[:must(p.conn.Read(record))])), answered
+			for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+				switch f := frame.(type) {
+				case *http2.DataFrame:
+					answered = answered || len(f.Data()) > 0
+				case *http2.RSTStreamFrame:
+					if !answeredBefore || f.ErrCode != http2.ErrCodeNo {
+						t.Errorf("%v comes with the answer, or without it", f.ErrCode)
+					}
+					return
+				}
+			}
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/metrics"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -69,7 +70,7 @@ func scheduled() (count uint64) {
 
 // Bug 5401. The caller pays for these frames only by the byte.
 func TestASmallFrameDoesNotWakeEveryHandlerThatWaits(t *testing.T) {
-	const streams, frames = 512, 200
+	const streams, frames = 512, 20
 	for _, streamWindow := range []uint32{0, maxWindowBytes / 2} { // so that they wait for their own windows, or for the connection's
 		r := serve(t, time.Minute, func(w http.ResponseWriter, _ *http.Request) {
 			w.Write(make([]byte, 2*heldBytes))
@@ -81,14 +82,17 @@ func TestASmallFrameDoesNotWakeEveryHandlerThatWaits(t *testing.T) {
 		for range streams {
 			await[*http2.HeadersFrame](t, p)
 		}
-		before, began := scheduled(), time.Now()
-		for range frames {
-			p.WriteWindowUpdate(0, 1)
-			p.sync(t)
+		var counts []uint64
+		for range 10 { // the count includes the collector's goroutines, so the least is taken
+			before := scheduled()
+			for range frames {
+				p.WriteWindowUpdate(0, 1)
+				p.sync(t)
+			}
+			counts = append(counts, (scheduled()-before)/frames)
 		}
-		t.Log(time.Since(began)/frames, (scheduled()-before)/frames)
-		if each := (scheduled() - before) / frames; each > streams/8 {
-			t.Errorf("each frame runs %d goroutines", each)
+		if slices.Min(counts) > streams/8 {
+			t.Errorf("each frame runs %d goroutines", counts)
 		}
 	}
 }

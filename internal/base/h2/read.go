@@ -94,9 +94,6 @@ func (c *conn) takeFrame(frame http2.Frame) error {
 			return errProtocol
 		}
 	}
-	if s == nil && endsRequest(frame) {
-		delete(c.stopAt, id)
-	}
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return c.takeHeaders(f, s)
@@ -127,13 +124,6 @@ func (c *conn) takeFrame(frame http2.Frame) error {
 		return errProtocol
 	}
 	return nil
-}
-
-func endsRequest(frame http2.Frame) bool {
-	if f, mayEnd := frame.(interface{ StreamEnded() bool }); mayEnd {
-		return f.StreamEnded()
-	}
-	return frame.Header().Type == http2.FrameRSTStream
 }
 
 func (c *conn) takeSettings(f *http2.SettingsFrame) error {

@@ -82,6 +82,19 @@ func (r *response) send(p []byte, last bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.flush()
+	if last && !s.whole && s.failure == nil { // a reset will follow, and curl drops a response that is written together with that
+		if err := r.encode(nil, false); err != nil {
+			return err
+		}
+		if c.flush(); c.out.unwritten.Len() > 0 && s.failure == nil {
+			s.wait(0)
+		}
+	}
+	return r.encode(p, last)
+}
+
+func (r *response) encode(p []byte, last bool) error {
+	s := r.stream
 	held, trailers := r.held, last && r.hasTrailers()
 	r.held = held[:0]
 	endsWithBody := last && !trailers
@@ -173,24 +186,25 @@ func (s *stream) sendData(data []byte, last bool) error {
 
 // awaitRoom returns how many of some bytes of data may be sent now. That is at least one, if any are wanted.
 func (s *stream) awaitRoom(wanted int) (int, error) {
-	for o := &s.conn.out; s.failure == nil; {
+	for o := &s.conn.out; s.failure == nil; s.wait(wanted) {
 		if n, ready := o.roomFor(s, wanted, o.window); ready {
 			return n, nil
 		}
-		s.conn.flushSoon()
-		o.waiting[s] = wanted
-		s.writable.Wait()
-		delete(o.waiting, s)
 	}
 	return 0, s.failure
 }
 
-// finish closes a stream whose response has all been sent. If its request goes on, the peer is soon told to stop.
+// wait returns once [output.wake] has found room for some of so many bytes of data, or the stream has ended.
+func (s *stream) wait(wanted int) {
+	s.conn.flushSoon()
+	s.conn.out.waiting[s] = wanted
+	s.writable.Wait()
+	delete(s.conn.out.waiting, s)
+}
+
+// finish closes a stream whose response has all been sent. The peer need send no more of its request.
 func (s *stream) finish() {
-	if c := s.conn; !s.whole && len(c.stopAt) < c.MaxStreams {
-		c.stopAt[s.id] = time.Now().Add(stopAfter)
-		c.watchBy(c.stopAt[s.id])
-	} else if !s.whole {
+	if !s.whole {
 		s.reset(http2.ErrCodeNo, errFinished)
 	}
 	s.end(errFinished)
