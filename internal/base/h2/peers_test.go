@@ -152,7 +152,7 @@ func TestAPeerMayShrinkItsTableAndItsWindows(t *testing.T) {
 	}
 	for range 2 {
 		p.WriteData(p.open("x-sent", "same"), true, nil)
-		if await[*http2.MetaHeadersFrame](t, p) == nil || await[*http2.MetaHeadersFrame](t, p) == nil {
+		if headers, trailers := await[*http2.MetaHeadersFrame](t, p), await[*http2.MetaHeadersFrame](t, p); headers == nil || trailers == nil {
 			t.Fatal("the headers refer to the table that was dropped")
 		}
 	}
