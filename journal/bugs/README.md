@@ -629,3 +629,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [5203](5203-loser-revokes-too-many.md) | A copy that loses revokes callers that nobody revoked | open |
 | [5300](5300-refusals-hold-up-other-providers.md) | One provider's refused calls hold up another's connection | open |
 | [5301](5301-old-questions-by-other-calls.md) | Only `Outcomes` counts a provider's old questions | open |
+| [5400](5400-idle-client-hears-only-thieves.md) | An idle client does not learn that its five validators are revoked | mended |
+| [5401](5401-faults-of-our-http2-server.md) | Our server of HTTP/2 loses answers that the standard one delivers | mended |
