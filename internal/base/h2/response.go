@@ -82,6 +82,19 @@ func (r *response) send(p []byte, last bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.flush()
+	if last && !s.whole && s.failure == nil { // a reset will follow, and curl drops a response that is written together with that
+		if err := r.encode(nil, false); err != nil {
+			return err
+		}
+		if c.flush(); c.out.unwritten.Len() > 0 && s.failure == nil {
+			s.wait(0)
+		}
+	}
+	return r.encode(p, last)
+}
+
+func (r *response) encode(p []byte, last bool) error {
+	s := r.stream
 	held, trailers := r.held, last && r.hasTrailers()
 	r.held = held[:0]
 	endsWithBody := last && !trailers
@@ -147,6 +160,14 @@ func (r *response) sendHeaders(trailers, last bool) error {
 	return nil
 }
 
+// sendContinue tells the peer to send its body. The windows bound that already, so it need not wait for the handler.
+func (s *stream) sendContinue() {
+	o := &s.conn.out
+	o.block.Reset()
+	_ = o.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(http.StatusContinue)})
+	_ = o.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: o.block.Bytes(), EndHeaders: true})
+}
+
 func (s *stream) sendData(data []byte, last bool) error {
 	for o := &s.conn.out; len(data) > 0 || last; {
 		n, err := s.awaitRoom(min(len(data), initialFrameBytes))
@@ -165,13 +186,20 @@ func (s *stream) sendData(data []byte, last bool) error {
 
 // awaitRoom returns how many of some bytes of data may be sent now. That is at least one, if any are wanted.
 func (s *stream) awaitRoom(wanted int) (int, error) {
-	for c := s.conn; s.failure == nil; c.out.room.Wait() {
-		if n := int(max(min(int64(wanted), c.out.window, s.sendWindow), 0)); c.out.unwritten.Len() < fullBytes && (n > 0 || wanted == 0) {
+	for o := &s.conn.out; s.failure == nil; s.wait(wanted) {
+		if n, ready := o.roomFor(s, wanted, o.window); ready {
 			return n, nil
 		}
-		c.flushSoon()
 	}
 	return 0, s.failure
+}
+
+// wait returns once [output.wake] has found room for some of so many bytes of data, or the stream has ended.
+func (s *stream) wait(wanted int) {
+	s.conn.flushSoon()
+	s.conn.out.waiting[s] = wanted
+	s.writable.Wait()
+	delete(s.conn.out.waiting, s)
 }
 
 // finish closes a stream whose response has all been sent. The peer need send no more of its request.
