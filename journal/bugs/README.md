@@ -631,5 +631,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [5301](5301-old-questions-by-other-calls.md) | Only `Outcomes` counts a provider's old questions | open |
 | [5400](5400-idle-client-hears-only-thieves.md) | An idle client does not learn that its five validators are revoked | mended |
 | [5401](5401-faults-of-our-http2-server.md) | Our server of HTTP/2 loses answers that the standard one delivers | mended |
+| [5600](5600-builds-beside-the-independent-check.md) | A cluster that loses half of its cores keeps changing leaders | open |
 | [5700](5700-first-turn-gives-up.md) | A store's first turn gave up after six seconds | mended |
 | [5701](5701-fuzzer-waits-for-the-disk.md) | The fuzzer of damaged files lost a worker | not reproduced |
