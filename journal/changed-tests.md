@@ -969,3 +969,7 @@ Three readers who wrote none of these changes judged them.
 | `TestSoundListsThatResembleSlipsAreRead`, `TestADelimiterWithASpaceAfterItPushesNoAmountAlong` | Three sound lists are spelt otherwise. | No refusal was dropped. The old spellings are now refused on purpose (bug 831), so the product accepts less, and the tests say so. |
 | `TestKilledServiceEndsWithExactBooks`, `BenchmarkService`, `TestABanksDayAgainstTheDemo` | Lists have their key in their references, or are paid with `--after`. | As strict: the kills, rates and checks are the same. A list that repeats a line is now refused on purpose (bug 1004), and the last test checks that too. |
 | the planted bugs `off-curve-key-is-accepted`, `p256-exception-is-believed`, `p256-key-is-off-the-curve`, `late-payment-is-probed-once`, `unknown-key-version-is-absent`, `absent-volume-is-empty`, `leader-without-a-majority-stays`, `two-sites-blame-a-leader`, `validators-blame-outlasts-its-leader` | Refitted to moved text. | As strict, by reading: each is the same mistake, and names the same test. |
+| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | An idle client may have 6 connections and 120 packets in 30 s, for 5 and 90. | Laxer, and accepted. It is a new test of cost, and that is the price of asking a sixth validator for its roll (bug 5400). No wait changed. |
+| `startWithThief` | Its setting up of a site moved to `startListingSite`. | As strict: the same lines. |
+| `holds` of the service's tests | It counts coins that are being merged. | The test was wrong. Every failure had 127 spendable and 173 in a merge. The sums that it wants are the same, and it still reads once. |
+| `ledger.Submit` of the wallet's tests; `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss` | The fake takes a payment with no outputs. The fuzzer's files are in memory. | As strict: the same inputs, judge and time. No verdict there depends on a sync. |
