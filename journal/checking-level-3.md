@@ -22,6 +22,7 @@ One cluster ran at a time, on six cores that the full CI was also using, at a lo
 | 7 | `B --fault two-sites` | 2909859108 | 38 sales a second | The two sites that lead most are cut off. | the same; longest 4.7 s |
 | 8 | `I --plain --small --format3 --plan restore --rate 150` | 74039995 | 16,428 | Three sites destroyed, and a restore with true and false claims, whose commands were killed 61 times | **failed** on one wait; 10,249 confirmations were given again, and none was taken back |
 | 9 | as run 5, with more time | 2764350342 | 38 sales a second | Each bank's writer is killed, and its files are removed. | as run 6; longest 4.7 s |
+| 10 | `I --plain --small --plan move --rate 300 --log-kept-bytes 1048576`, **at c2166d18,** whose leaders repeat their latest confirmations | 596668096 | 41,303 | A moved replica and a shard that is called off, under random faults and a kill of all nodes | passed |
 
 In run 1, finalising was refused while three sites had the old program, and again just after all nodes had been killed. It then passed under load, and the old program exited with 78.
 So the level rose just after the faults, and not amid them.
@@ -68,3 +69,4 @@ Run 4 tests that today's client works with the last release. The bank's runs tes
 - A move of ranges that runs to its end, a restore after a move, and a restore of a backup that has both levels.
 - Two copies of a wallet that race for a turn, a wallet that goes from marks to turns, and a revoked bank.
 - A restore from the Go client's new journal, true hints from a provider, and the clients of earlier releases.
+- Anything after c2166d18, such as the later changes to the HTTP/2 server, the Go client, and the wallet's marks and turns.
