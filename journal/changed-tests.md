@@ -973,3 +973,5 @@ Three readers who wrote none of these changes judged them.
 | `startWithThief` | Its setting up of a site moved to `startListingSite`. | As strict: the same lines. |
 | `holds` of the service's tests | It counts coins that are being merged. | The test was wrong. Every failure had 127 spendable and 173 in a merge. The sums that it wants are the same, and it still reads once. |
 | `ledger.Submit` of the wallet's tests; `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss` | The fake takes a payment with no outputs. The fuzzer's files are in memory. | As strict: the same inputs, judge and time. No verdict there depends on a sync. |
+| `TestOneFlippedBitStopsNoCoordinatorForGood`, `flipInTable` | It looks for the payment's tag and tail in a bucket's list, since the table has gone. | As strict: the same bit, restarts and limits, and by reading it hits the live name. But a stale copy would also count as found, so a later change of layout could pass unseen. |
+| `TestNobodyIsBlamedForOverloadOrForASilentShard` | A further minute beside a silent shard, on a full link. | Stricter. With the mended windows it no longer filled the link, and missed its planted bug. |

@@ -70,3 +70,8 @@ Run 4 tests that today's client works with the last release. The bank's runs tes
 - Two copies of a wallet that race for a turn, a wallet that goes from marks to turns, and a revoked bank.
 - A restore from the Go client's new journal, true hints from a provider, and the clients of earlier releases.
 - Anything after c2166d18, such as the later changes to the HTTP/2 server, the Go client, and the wallet's marks and turns.
+
+## A second reader, on the broken rules
+
+The explanation holds. All 82 answers were to questions, about 81 payments that had themselves been refused for their signatures. Each has one honest twin, which was sent at least 162 ms before, and settled.
+Copies that a stranger signed share their twin's ref too, and gave 47 of the 82. None of the 1,134 invalid payments got a final answer when it was submitted.

@@ -376,3 +376,8 @@ The whole command then took 850 core-seconds, and 610 s on two cores that anothe
 
 **The first whole run with the new scheduler,** at dc7c0f44, took 2,031 s and 49,157 core-seconds, with other work beside it for most of that time. So 25 minutes is not reached. The jobs on quiet cores took the last 416 s.
 Two jobs failed. A seed found [bug 3100](bugs/3100-a-cut-off-replica-excuses-a-faulty-leader.md), and an independent plan met [a fault of its own client](bugs/4100-the-checks-client-returns-to-a-cut-site.md).
+
+## Sharing the machine with CI
+
+2027-01-10. Work that was started from another shell did not yield to CI, even in the idle class, because the kernel shares its time by session ([5600](bugs/README.md)). At a load of 200 to 400, seven tests of real processes ran out of time.
+Trimming Go's build cache by age also broke a build, since Go renews a file's time only once an hour. And the seeds that are remembered for planted bugs go stale with any change to the simulator's draws: their search had not ended after 28 minutes.

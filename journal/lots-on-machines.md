@@ -120,3 +120,17 @@ This machine was also slower than the last: 1952eb96 took 62 to 64 µs there.
 | server CPU, µs | 101.7, 80.2, 79.2 | 69.9, 70.3, 66.2 |
 
 Validators gained least, and are now over a third of the cost. Coordinators and shards cost more here than in their own benchmarks.
+
+### One coordinator and one shard
+
+The aim is 500,000 a second for a minute, with a p99 under 500 ms. We tried 350,000 for 8 s, with `retail --ahead` and a patience of 4 s, and **that is already too much for 32 threads without IFMA.** No answer was wrong.
+
+| | a3b41ce9 | 03839f2d |
+|---|---|---|
+| cores that the host took | 1.5, 3.8, 4.9 | 4.7, 1.8, 0.1 |
+| thousands settled a second | 24, 85, 119 | 197, 294, 350 |
+| p99, s | given up | given up, 3.0, 1.2 |
+| server CPU, µs | 514, 149, 125 | 71, 54, 51 |
+| the demo: its mint; its other payments, ms | 1,301 to 1,423; 283 to 311 | 2,180 to 2,210; 434 to 493 |
+
+At 51 µs, 500,000 a second would need 25 cores for the servers alone. The demo's payments are slower because each now waits for its wallet's turn.

@@ -10,7 +10,7 @@ It covers their changes since a3b41ce9, with confirmations by place. It does not
 | [5100](bugs/5100-orders-larger-than-they-count.md) | A lying coordinator's frame stopped each leader of a shard. | mended |
 | [5101](bugs/5101-reader-trusts-what-it-kept.md) | One flipped bit in a reader of sealed outcomes confirmed a rejected payment, or called it expired. | mended |
 
-The reader wrote both mends, and nobody else has attacked them. No doubled coin, lost answer or divergence was found.
+The reader wrote both mends. Another has read them and found no fault, but ran nothing. No doubled coin, lost answer or divergence was found.
 
 ## What was tried, and held
 

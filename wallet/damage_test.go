@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -371,4 +372,19 @@ func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 	}
 	check(w.Accept())
 	wantBalance(t, l, w, 475)
+}
+
+// Bug 5000. Such a table could still be read, so the wallet opened, and its first write failed.
+func TestATableThatHasLostItsFlagIsNoticedAtTheOpening(t *testing.T) {
+	h, size, noticed := newHistory(t, true), os.Getpagesize(), 0
+	for page, content := range slices.Collect(slices.Chunk(h.files[h.path], size)) {
+		for element := 0; element < 5 && bytes.Contains(content, []byte("recent")); element++ {
+			if h.judge(t, h.path, harm{kind: 1, page: uint16(page), offset: uint16(16 + 16*element), bytes: []byte{0}}) {
+				noticed++
+			}
+		}
+	}
+	if noticed < 5 {
+		t.Errorf("the harm was noticed in only %d of the five tables", noticed)
+	}
 }

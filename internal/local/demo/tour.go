@@ -155,8 +155,19 @@ func (d *demo) payAndReceive(ctx context.Context, from, to person, amount uint64
 	if err != nil {
 		return err
 	}
-	_, err = to.Receive(ctx, d.far, receipt)
-	return err
+	return to.receive(ctx, d.far, receipt)
+}
+
+// receive asks again if the wallet runs out of patience before the demo does, as it can on a slow machine.
+func (p person) receive(ctx context.Context, via *client.Client, receipt wallet.Receipt) error {
+	for repeated := false; ; repeated = true {
+		_, err := p.Receive(ctx, via, receipt)
+		if repeated && errors.Is(err, wallet.ErrReceived) {
+			return nil
+		} else if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func (d *demo) leaveTip(ctx context.Context, alice, bob person) (err error) {
@@ -194,7 +205,7 @@ func (d *demo) doubleSpend(ctx context.Context, alice, bob person) error {
 	for _, r := range rivals {
 		d.say("    to %s, through site %s: %s.", r.payee.name, r.result.Site, r.result)
 		if r.result.Confirmed() {
-			_, err = r.payee.Receive(ctx, d.near, r.receipt)
+			err = r.payee.receive(ctx, d.near, r.receipt)
 		}
 	}
 	if rivals[0].result.Confirmed() == rivals[1].result.Confirmed() {

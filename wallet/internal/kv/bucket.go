@@ -57,8 +57,8 @@ func seek(page, key []byte, depth int) (i, count int, isLeaf bool) {
 	return i, count, isLeaf
 }
 
-// find returns a key's value under a page, or nil.
-func (m mapping) find(page, key []byte) []byte {
+// find returns a key's value under a page, or nil, and whether it is marked as a bucket.
+func (m mapping) find(page, key []byte) (_ []byte, isBucket bool) {
 	for depth := 0; page != nil; depth++ {
 		i, count, isLeaf := seek(page, key, depth)
 		if !isLeaf {
@@ -67,12 +67,12 @@ func (m mapping) find(page, key []byte) []byte {
 		}
 		if i < count {
 			if found, value := rowAt(page, i); bytes.Equal(found, key) {
-				return value
+				return value, native.Uint32(elementAt(page, i))&bucketFlag != 0
 			}
 		}
 		break
 	}
-	return nil
+	return nil, false
 }
 
 func rowAt(leaf []byte, i int) (key, value []byte) {
@@ -104,7 +104,9 @@ type bucket struct {
 
 func bucketIn(tx *bolt.Tx, name []byte) bucket {
 	b := bucket{tx: tx, name: name, file: mappingOf(tx)}
-	switch value := b.file.find(b.file.page(uint64(tx.Cursor().Bucket().Root())), name); {
+	value, isBucket := b.file.find(b.file.page(uint64(tx.Cursor().Bucket().Root())), name)
+	require(value == nil || isBucket, "a table is not marked as one") // so it could be read, but never written
+	switch {
 	case value == nil:
 	case native.Uint64(value) != 0:
 		b.top = b.file.page(native.Uint64(value))
@@ -116,7 +118,10 @@ func bucketIn(tx *bolt.Tx, name []byte) bucket {
 
 func (b bucket) exists() bool { return b.top != nil }
 
-func (b bucket) get(key []byte) []byte { return b.file.find(b.top, key) }
+func (b bucket) get(key []byte) []byte {
+	value, _ := b.file.find(b.top, key)
+	return value
+}
 
 // from yields the rows from a key upwards. In a damaged file they may never end.
 func (b bucket) from(key []byte) iter.Seq2[[]byte, []byte] {
