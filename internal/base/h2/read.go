@@ -33,7 +33,11 @@ func (c *conn) serve() {
 	preface := make([]byte, len(http2.ClientPreface))
 	_, err := io.ReadFull(c.socket, preface)
 	for err == nil && string(preface) == http2.ClientPreface {
-		err = c.take(c.reader.ReadFrame())
+		frame, failure := c.reader.ReadFrame()
+		if _, opens := frame.(*http2.MetaHeadersFrame); opens {
+			c.awaitAbandoned()
+		}
+		err = c.take(frame, failure)
 	}
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
@@ -47,6 +51,19 @@ func (c *conn) serve() {
 		c.flushSoon()
 		c.mu.Unlock()
 		time.Sleep(lingerTime)
+	}
+}
+
+// awaitAbandoned lets the handlers of ended streams return before more begin. A peer that
+// cancels each call at once could otherwise start them faster than they run, and each has a stack.
+func (c *conn) awaitAbandoned() {
+	const most, patience, poll = 64, 20 * time.Millisecond, time.Millisecond
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for waited := time.Duration(0); c.handlers-len(c.streams) >= most && waited < patience; waited += poll {
+		c.mu.Unlock()
+		time.Sleep(poll)
+		c.mu.Lock()
 	}
 }
 
