@@ -622,6 +622,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4800](4800-chunk-loses-its-turns.md) | A chunk loses its turns while the level rises | mended |
 | [4801](4801-limits-of-turns.md) | What turns do not exclude | open |
 | [5000](5000-table-loses-its-flag.md) | A wallet opens though one of its tables cannot be written | mended |
+| [5001](5001-cancelled-calls-take-memory.md) | Calls that are cancelled at once take a validator's memory | mended |
 | [5100](5100-orders-larger-than-they-count.md) | One frame of orders stops a shard's leader | mended |
 | [5101](5101-reader-trusts-what-it-kept.md) | One flipped bit in a reader of sealed outcomes gives a wrong answer | mended |
 | [5200](5200-twin-vouches-for-a-coin.md) | A twin says that it has taken a receipt, with no turn | mended |
