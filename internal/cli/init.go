@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -45,8 +46,8 @@ are named for them, or else with the coordinators. If need be, a site's last hos
 
 With --rate, --coins, --host-cores and --host-memory-gib, it chooses the numbers of
 validators, checkers, coordinators and shards, and keeps any of those that you give.
-With --site-mbit too, it spreads the leaders if one site could not send every log. It
-says what each site needs to carry that load with two sites down, and refuses if they lack it.
+It spreads the leaders if one site could not send every log within --site-mbit, or else 5,000 Mbit/s.
+It says how many hosts carry that load with two sites down, and refuses if there are too few.
 
 With --hosts, each host gets a bundle in bundles/HOST, which has no other host's
 secret. With --site, which suits a trial, all nodes' files stay in one directory.
@@ -105,7 +106,7 @@ func (o *initOptions) siteNeeds(c *cluster.Cluster) string {
 	}
 	site := o.need.Site(c.Layout(), c.Leaders.Placement)
 	return fmt.Sprintf("To carry the peak with two sites lost, each site needs %d cores, %d GiB of memory and %d Mbit/s to the others.\n"+
-		"A whole day at the peak adds up to %d GB to its disks.\n", site.Cores, site.MemoryGiB, site.Mbit, site.DailyDiskGB)
+		"A whole day at the peak adds up to %d GB to its disks.\n", site.Cores, site.MemoryGiB, site.Mbit, site.DailyDiskGB) + o.hostsNeeded(c.Leaders)
 }
 
 func (o *initOptions) addFlags(cmd *cobra.Command) {
@@ -120,12 +121,12 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	// This counts a signature at under half the cost. It is off because a host without IFMA would then be overloaded.
 	// Use it if all those hosts have avx512ifma in /proc/cpuinfo. See journal/sizing.md.
 	flags.BoolVar(&o.need.IFMA, "host-ifma", false, "with --rate: all hosts of validators and checkers have AVX-512 IFMA")
-	flags.IntVar(&o.need.SiteMbit, "site-mbit", 0, "with --rate: what each site can send to the others, in Mbit/s (default: no limit)")
+	flags.IntVar(&o.need.SiteMbit, "site-mbit", 0, "with --rate: what each site can send to the others, in Mbit/s")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
 	flags.IntVar(&plan.Layout.Checkers, "checkers", cluster.DefaultCheckers, "checkers at each site; every payment needs one")
 	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups; spread leaders need a multiple of five")
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups")
-	flags.IntVar(&plan.Layout.PartBits, "part-bits", 14, "coins are cut into 2^N ranges, which shards share out and can hand on (fixed for ever)")
+	flags.IntVar(&plan.Layout.PartBits, "part-bits", cluster.DefaultPartBits, "coins are cut into 2^N ranges, which shards share out and can hand on; fixed for ever, and up to 16 for billions of --coins")
 	flags.StringArrayVar(&o.issuerKeys, "issuer-key", nil, "one of the issuer's public keys, in hexadecimal; give one for each holder")
 	// This lets one machine mint with no key holders. It is off because whoever has that machine could then make money, so use it only
 	// for a trial. No gain was measured. See journal/issuer-orders.md.
@@ -138,7 +139,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&plan.OutcomeBucketSeconds, "outcome-bucket-seconds", cluster.DefaultOutcomeBucketSeconds, "the span of expiries whose outcomes are sealed together")
 	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.DefaultPlacement), "where leaders should be: gathered or spread")
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
-	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", cluster.UsualShardBytes>>30, "memory for each shard replica; 0 for no limit; --rate doubles the default if the hosts have room")
+	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", cluster.UsualShardBytes>>30, "memory for each shard replica; 0 for no limit; --rate chooses more if the hosts have room")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
 	flags.Var(&o.anchors, "anchors", "where replicas keep their anchors; add SITE=PLACE for a site that differs (required, but a trial's default is memory)")
 	addLifetime(cmd, &plan.AuthorityLifetime, "how long the certificate authority lasts, and so every credential")
@@ -204,8 +205,11 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 	if len(plan.IssuerKeys) > 0 {
 		hosts = cluster.KeepHostsForCheckers(hosts)
 	}
+	if !flags.Changed("part-bits") {
+		plan.Layout.PartBits = o.need.PartBits()
+	}
 	if flags.Changed("rate") {
-		if err := o.size(flags, &plan, hosts); err != nil {
+		if hosts, err = o.size(flags, &plan, hosts); err != nil {
 			return plan, err
 		}
 	} else if flags.Changed("host-ifma") || flags.Changed("site-mbit") {
@@ -224,8 +228,8 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 	return plan, cluster.CheckApart(plan.Nodes)
 }
 
-// size chooses those parts of a plan's layout that no flag has given.
-func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []cluster.Host) (err error) {
+// size chooses those parts of a plan's layout that no flag has given, and returns the hosts with the roles that it has chosen for them.
+func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []cluster.Host) (_ []cluster.Host, err error) {
 	need, layout := &o.need, &plan.Layout
 	need.HostMemoryBytes, need.ShardMemoryBytes = int64(o.hostMemoryGiB)<<30, plan.Tunables.ShardMemoryLimitBytes
 	need.AdmissionWindowSeconds = plan.AdmissionWindowSeconds
@@ -242,6 +246,17 @@ func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []clu
 		plan.Tunables.ShardMemoryLimitBytes = need.ShardMemoryBytes
 	}
 	plan.Tunables.PeakPaymentsPerSecond = int64(need.PaymentsPerSecond)
-	*layout, err = need.Layout(*layout, plan.Leaders, hosts)
-	return err
+	if *layout, hosts, err = need.Fit(*layout, plan.Leaders, hosts); errors.Is(err, cluster.ErrTooFewHosts) {
+		err = fmt.Errorf("%w%s", err, strings.TrimSuffix("\n"+o.hostsNeeded(plan.Leaders), "\n"))
+	}
+	return hosts, err
+}
+
+// hostsNeeded returns the line that says how many hosts the rate needs.
+func (o *initOptions) hostsNeeded(leaders cluster.Leaders) string {
+	hosts := o.need.FewestHosts(leaders)
+	if hosts == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The fewest hosts of this size that carry the load are %d at each site, or %d in all.\n", hosts, hosts*protocol.Sites)
 }

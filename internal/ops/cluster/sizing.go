@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -20,8 +21,11 @@ type Need struct {
 	ShardMemoryBytes       int64 // for each shard replica; 0 for no limit but the host's
 	AdmissionWindowSeconds int64
 	IFMA                   bool // the hosts' processors have AVX-512 IFMA
-	SiteMbit               int  // that each site can send the others in a second; 0 if that is no limit
+	SiteMbit               int  // that each site can send the others in a second; 0 if that is not known
 }
+
+// ErrTooFewHosts means that a layout would give some host more than its cores or its memory.
+var ErrTooFewHosts = errors.New("the hosts are too few")
 
 // A cost is the processor time of one node, with that of its host's kernel and network.
 type cost struct {
@@ -48,9 +52,8 @@ var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 // on one goroutine, and these take under half of its time, so a backlog soon clears and a machine that has half its time keeps up.
 const CoordinatorRate, ShardRate = 150_000, 200_000
 
-// A shard replica's memory limit is UsualShardBytes, or LargeShardBytes if the hosts have room for that. Larger shards
-// would save more groups, but each takes longer to load, to rebuild and to audit. See journal/columns-on-the-wire.md.
-const UsualShardBytes, LargeShardBytes = 8 * gib, 16 * gib
+// UsualSiteMbit is the most that gathered leaders may need of a site's link whose speed is not known.
+const UsualSiteMbit = 5000
 
 var groupRates = map[protocol.Role]int{protocol.Coordinator: CoordinatorRate, protocol.Shard: ShardRate}
 
@@ -73,7 +76,7 @@ const (
 
 // Placement returns the usual placement of leaders, unless one site's link could not carry that.
 func (n Need) Placement() Placement {
-	if n.linkCarries(DefaultPlacement) {
+	if n.SiteMbit = cmp.Or(n.SiteMbit, UsualSiteMbit); n.linkCarries(DefaultPlacement) {
 		return DefaultPlacement
 	}
 	return Spread
@@ -127,36 +130,9 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	if max(layout.Coordinators, layout.Shards) > clustermap.MaxGroups {
 		return layout, fmt.Errorf("that takes %d coordinators and %d shards, and a cluster has at most %d of each", layout.Coordinators, layout.Shards, clustermap.MaxGroups)
 	}
-	layout.Validators = cmp.Or(layout.Validators, n.validators(hosts))
+	layout.Validators = cmp.Or(layout.Validators, n.validators(layout.Shards, hosts))
 	layout.Checkers = cmp.Or(layout.Checkers, n.checkers(layout.Validators))
 	return layout, n.check(layout, leaders, hosts)
-}
-
-// ShardMemory returns the limit to give each shard replica. It is the large one only if that saves a group, and
-// every host could hold its shards at that limit beside its other nodes. A shard refuses coins at its limit, and not at its host's.
-func (n Need) ShardMemory(layout protocol.Layout, leaders Leaders, hosts []Host) int64 {
-	n.ShardMemoryBytes = UsualShardBytes
-	usual, _ := n.Layout(layout, leaders, hosts)
-	n.ShardMemoryBytes = LargeShardBytes
-	large, err := n.Layout(layout, leaders, hosts)
-	if err != nil || large.Shards >= usual.Shards {
-		return UsualShardBytes
-	}
-	nodes, err := leaders.Place(large, hosts, DefaultBasePort)
-	if err != nil {
-		return UsualShardBytes
-	}
-	byHost := map[string]float64{}
-	for node, endpoint := range nodes {
-		bytes := n.bytes(large, node.Role)
-		if node.Role == protocol.Shard {
-			bytes = LargeShardBytes
-		}
-		if byHost[endpoint.Host] += bytes; byHost[endpoint.Host] > float64(n.HostMemoryBytes) {
-			return UsualShardBytes
-		}
-	}
-	return LargeShardBytes
 }
 
 func roundUp(x float64) int { return int(math.Ceil(x)) }
@@ -174,7 +150,8 @@ func (n Need) leastGroups(role protocol.Role) int {
 
 // validators returns how many each site should have: one on each host that may run one, so that they share the work
 // evenly. It is no more than would give each validatorCores of work, unless that is under two, since each adds frames.
-func (n Need) validators(hosts []Host) int {
+// But every shard gets one, to read it in an audit.
+func (n Need) validators(shards int, hosts []Host) int {
 	const validatorCores = 0.7
 	var able [protocol.Sites]int
 	for _, h := range hosts {
@@ -183,7 +160,7 @@ func (n Need) validators(hosts []Host) int {
 		}
 	}
 	useful := roundUp(n.cores(protocol.Layout{Validators: 1}, protocol.Validator) / (validatorCores - costs[protocol.Validator].fixedCores))
-	return max(min(slices.Min(able[:]), max(useful, 2)), 1)
+	return max(min(slices.Min(able[:]), max(useful, shards, 2)), 1)
 }
 
 // checkers returns how many each site should have, so that none takes over half of a host. A validator uses only one.
@@ -258,9 +235,9 @@ func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error
 	}
 	for _, host := range slices.Sorted(maps.Keys(byHost)) {
 		if d := byHost[host]; d.cores > float64(n.HostCores) || d.bytes > float64(n.HostMemoryBytes) {
-			return fmt.Errorf("the hosts are too few for %d payments a second and %d coins: the %d nodes of %s would need %.1f cores and %.1f GiB, and it has %d and %d: "+
+			return fmt.Errorf("%w for %d payments a second and %d coins: the %d nodes of %s would need %.1f cores and %.1f GiB, and it has %d and %d: "+
 				"add hosts for those roles at every site, or use larger ones",
-				n.PaymentsPerSecond, n.Coins, d.nodes, host, d.cores, d.bytes/gib, n.HostCores, n.HostMemoryBytes/gib)
+				ErrTooFewHosts, n.PaymentsPerSecond, n.Coins, d.nodes, host, d.cores, d.bytes/gib, n.HostCores, n.HostMemoryBytes/gib)
 		}
 	}
 	return nil

@@ -19,14 +19,14 @@ func usualNeed(rate int) Need {
 
 // fewestHosts returns the first number of hosts at each site that a need fits, and its layout.
 func fewestHosts(t *testing.T, n Need) (int, protocol.Layout) {
-	for hosts := 1; hosts <= 100; hosts++ {
-		n.ShardMemoryBytes = n.ShardMemory(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(hosts))
-		if layout, err := n.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(hosts)); err == nil {
-			return hosts, layout
-		}
+	leaders := Leaders{n.Placement(), DefaultRanking}
+	hosts := n.FewestHosts(leaders)
+	n.ShardMemoryBytes = n.ShardMemory(protocol.Layout{}, leaders, hostsAtEachSite(hosts))
+	layout, _, err := n.Fit(protocol.Layout{}, leaders, hostsAtEachSite(hosts))
+	if err != nil {
+		t.Fatalf("%+v fits no number of hosts: %v", n, err)
 	}
-	t.Fatalf("%+v fits no number of hosts", n)
-	return 0, protocol.Layout{}
+	return hosts, layout
 }
 
 func TestTheSizingTableIsWhatInitChooses(t *testing.T) {
