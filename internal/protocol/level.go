@@ -23,6 +23,8 @@ var laterKinds = [kindCount]struct {
 	kindVotesInBitmaps:  {release.Columns, KindVotes},
 	kindCheckWithHints:  {release.Columns, KindCheck},
 	kindFoldedView:      {release.Columns, KindView},
+	kindLookupWithWay:   {release.Columns, KindLookup},
+	kindCoinsWithReader: {release.Columns, KindCoins},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

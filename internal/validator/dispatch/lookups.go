@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
@@ -21,6 +22,7 @@ type lookup struct {
 	reply          func(int, protocol.CoinState)
 	madeAt, sentAt time.Duration
 	nextAt         time.Duration // when its shard answered the look-up before it
+	words          words
 }
 
 func (q *lookup) freshSum() guard.Sum { return guard.Sum(q.ID).And(guard.Items(q.Hashes)) }
@@ -50,7 +52,9 @@ func (d *Dispatcher) startLookups(hashes []protocol.Hash, indexes []int, reply f
 		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, guard.Keep(indexes[i])), q.left+1
 	}
 	for _, q := range d.lookups[first:] {
-		q.sum = q.freshSum()
+		if q.sum = q.freshSum(); d.env.Level() >= release.Columns {
+			q.Way = protocol.Named
+		}
 		d.sendLookup(q)
 	}
 }
@@ -74,6 +78,9 @@ func (d *Dispatcher) redirectLookups() {
 func (d *Dispatcher) sendLookup(q *lookup) {
 	q.sentAt = d.env.Now()
 	d.request(d.shards, q.shard, &q.Lookup)
+	if q.words.ledAt = 0; q.Way == protocol.Named {
+		d.askBacker(q)
+	}
 }
 
 func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
@@ -89,11 +96,13 @@ func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
 	if len(m.States) != len(q.Hashes) {
 		return errors.New("the answer to a look-up does not fit the question")
 	}
-	for _, later := range d.lookups[at+1:] {
-		if later.shard == shard && later.left > 0 { // its turn has yet to come, and so has that of any after it
-			later.nextAt = d.env.Now()
-			break
-		}
+	witnessed := m.Reader == protocol.Reader{}
+	if witnessed || m.Reader.Leads {
+		d.noteTurn(shard, d.lookups[at+1:])
+	}
+	if !witnessed {
+		d.takeWord(q, m)
+		return nil
 	}
 	for i, state := range m.States {
 		if state != protocol.CoinUnknown {
@@ -101,6 +110,16 @@ func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
 		}
 	}
 	return nil
+}
+
+// noteTurn follows a leader's reply, given the look-ups that were made after that one.
+func (d *Dispatcher) noteTurn(shard uint16, after []*lookup) {
+	for _, later := range after {
+		if later.shard == shard && later.left > 0 { // its turn has yet to come, and so has that of any after it
+			later.nextAt = d.env.Now()
+			return
+		}
+	}
 }
 
 func (d *Dispatcher) tell(q *lookup, i int, state protocol.CoinState) {
@@ -127,6 +146,7 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 				d.tell(q, i, protocol.CoinUnknown)
 			}
 		}
+		d.watchBacking(now, q)
 		// While a shard works through earlier look-ups, a copy would only lengthen its queue.
 		if q.left > 0 {
 			movedAt[q.shard] = max(movedAt[q.shard], q.nextAt)
@@ -135,7 +155,7 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 			d.shards.Overdue(now, q.shard)
 			d.sendLookup(q)
 		}
-		waiting[q.shard] = waiting[q.shard] || q.left > 0
+		waiting[q.shard] = waiting[q.shard] || q.left > 0 && q.words.ledAt == 0 // or it is not the leader that we wait for
 		return q.left == 0
 	})
 	d.watchAdvances(now, waiting)
