@@ -38,6 +38,12 @@ func TestALargeLookUpIsAnsweredBesideEachNarrowFault(t *testing.T) {
 	besideEachNarrowFault(t, timing.Recover, lookUp(1000))
 }
 
+func TestALargeNamedLookUpIsAnsweredBesideEachNarrowFault(t *testing.T) {
+	besideEachNarrowFault(t, timing.Recover, func(r *cluster) request {
+		return lookUp(1000)(r.nameLookUps())
+	})
+}
+
 func TestAQuestionIsAnsweredBesideEachNarrowFault(t *testing.T) {
 	besideEachNarrowFault(t, timing.Recover, func(r *cluster) request {
 		ref := r.swap(r.coins[1:2], nil).Ref
@@ -135,7 +141,8 @@ func lookUp(count int) duty {
 
 // perform asks one site after another, as a provider would, and returns how long the duty took.
 func (r *cluster) perform(d duty, limit time.Duration) (took time.Duration, done bool) {
-	began, ask := r.Now(), d(r)
+	ask := d(r)
+	began := r.Now()
 	for site := protocol.Site(0); !done && r.Now()-began < limit; site = (site + 1) % protocol.Sites {
 		host := r.Host(validator.At(site))
 		host.Do(func() { ask(host.Process().(*dispatch.Dispatcher), func() { done = true }) })
