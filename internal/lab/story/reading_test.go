@@ -13,7 +13,13 @@ import (
 
 // The stories in this file are about look-ups whose coins stay out of the log.
 
-const shardsLead = protocol.Site(4)
+// readersOf returns the site that leads a coin's shard, and another.
+func (r *cluster) readersOf(coin protocol.Hash) (leader, other protocol.Site) {
+	for !r.member(holderOf(coin, leader)).Leads() {
+		leader++
+	}
+	return leader, (leader + 1) % protocol.Sites
+}
 
 // nameLookUps raises the cluster to the level from which its validators have look-ups named.
 func (r *cluster) nameLookUps() *cluster {
@@ -56,8 +62,10 @@ func (r *cluster) spreadOut() *cluster {
 
 func TestTheCoinsOfALookUpCrossBetweenSitesOnce(t *testing.T) {
 	const copies, lookUps = 1000, 100
-	for _, site := range []protocol.Site{0, shardsLead} {
-		r, crossings := newCluster(t).spreadOut().nameLookUps(), 0
+	r := newCluster(t).spreadOut().nameLookUps()
+	leader, other := r.readersOf(r.coins[1])
+	for _, site := range []protocol.Site{leader, other} {
+		crossings := 0
 		r.Filter = func(from, to protocol.Node, frame []byte) bool {
 			if from.Site != to.Site && len(frame) >= copies*protocol.HashBytes {
 				crossings++
@@ -78,15 +86,16 @@ func TestTheCoinsOfALookUpCrossBetweenSitesOnce(t *testing.T) {
 func TestALookUpTurnsToAnotherReplicaIfItsOwnSitesHasStopped(t *testing.T) {
 	r := newCluster(t).spreadOut().nameLookUps()
 	coin := r.coins[1]
-	_, usual := r.lookUpAt(0, coin, 1)
+	_, own := r.readersOf(coin)
+	_, usual := r.lookUpAt(own, coin, 1)
 	r.Filter = func(_, to protocol.Node, frame []byte) bool {
 		if m, _ := protocol.Decode(frame); protocol.KindOf(frame) == protocol.KindLookup && len(m.(*protocol.Lookup).Hashes) > 0 && m.(*protocol.Lookup).Way == protocol.Listed {
 			t.Error("the coin was put in the log")
 		}
-		return to != holderOf(coin, 0)
+		return to != holderOf(coin, own)
 	}
 	for _, limit := range []time.Duration{usual + 2*timing.RoundTrip, usual + timing.RoundTrip/2} {
-		if state, took := r.lookUpAt(0, coin, 1); state != protocol.CoinUnspent || took > limit {
+		if state, took := r.lookUpAt(own, coin, 1); state != protocol.CoinUnspent || took > limit {
 			t.Errorf("the state was %d after %v, want unspent within %v", state, took, limit)
 		}
 	}
@@ -94,21 +103,23 @@ func TestALookUpTurnsToAnotherReplicaIfItsOwnSitesHasStopped(t *testing.T) {
 
 func TestALookUpGoesThroughTheLogIfOnlyTheLeaderIsInReach(t *testing.T) {
 	r := newCluster(t).spreadOut().nameLookUps()
-	r.Cut(func(from, to protocol.Node) bool { return from == validator && to.Site != shardsLead })
-	if state, took := r.lookUpAt(0, r.coins[1], 1); state != protocol.CoinUnspent || took > timing.Failover {
+	leader, own := r.readersOf(r.coins[1])
+	r.Cut(func(from, to protocol.Node) bool { return from == validator.At(own) && to.Site != leader })
+	if state, took := r.lookUpAt(own, r.coins[1], 1); state != protocol.CoinUnspent || took > timing.Failover {
 		t.Errorf("the state was %d after %v", state, took)
 	}
 }
 
 func TestCoinThatOneOfTwoReadersHasLostIsNotCalledAbsent(t *testing.T) {
-	for _, site := range []protocol.Site{0, shardsLead} {
+	for _, leads := range []bool{false, true} {
 		r := newCluster(t).spreadOut().nameLookUps()
 		coin := r.coins[1]
-		r.lookUpAt(0, coin, 1)
-		r.alarms.harmed = true
-		r.tableOf(holderOf(coin, site)).Remove(&coin)
-		if state, took := r.lookUpAt(0, coin, 1); state != protocol.CoinUnspent {
-			t.Errorf("with the coin lost at site %s, its state was %d after %v", site, state, took)
+		leader, own := r.readersOf(coin)
+		r.lookUpAt(own, coin, 1)
+		wrong := map[bool]protocol.Site{true: leader, false: own}[leads]
+		r.tableOf(holderOf(coin, wrong)).Remove(&coin)
+		if state, took := r.lookUpAt(own, coin, 1); state != protocol.CoinUnspent {
+			t.Errorf("with the coin lost at site %s, its state was %d after %v", wrong, state, took)
 		}
 	}
 }
