@@ -110,6 +110,7 @@ func TestALookUpGoesThroughTheLogIfOnlyTheLeaderIsInReach(t *testing.T) {
 	}
 }
 
+// The word is changed on its way, since a replica of so small a set would at once find a coin missing.
 func TestCoinThatOneOfTwoReadersHasLostIsNotCalledAbsent(t *testing.T) {
 	for _, leads := range []bool{false, true} {
 		r := newCluster(t).spreadOut().nameLookUps()
@@ -117,8 +118,17 @@ func TestCoinThatOneOfTwoReadersHasLostIsNotCalledAbsent(t *testing.T) {
 		leader, own := r.readersOf(coin)
 		r.lookUpAt(own, coin, 1)
 		wrong := map[bool]protocol.Site{true: leader, false: own}[leads]
-		r.tableOf(holderOf(coin, wrong)).Remove(&coin)
-		if state, took := r.lookUpAt(own, coin, 1); state != protocol.CoinUnspent {
+		r.Filter = func(from, to protocol.Node, frame []byte) bool {
+			m, _ := protocol.Decode(frame)
+			word, is := m.(*protocol.Coins)
+			if !is || word.Reader.Term == 0 || from.Site != wrong || word.States[0] != protocol.CoinUnspent {
+				return true
+			}
+			word.States = []protocol.CoinState{protocol.CoinAbsent}
+			r.Deliver(from, to, protocol.Encode(word))
+			return false
+		}
+		if state, took := r.lookUpAt(own, coin, 1); state != protocol.CoinUnspent || took > timing.Failover/2 {
 			t.Errorf("with the coin lost at site %s, its state was %d after %v", wrong, state, took)
 		}
 	}
