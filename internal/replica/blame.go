@@ -19,6 +19,15 @@ func (r *Replica) Blame() {
 	}
 }
 
+// FallShort is [leadership.State.FallShort]. It blames the leader, however much that carries.
+func (r *Replica) FallShort() {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.FallShort()
+		r.leadership.Blame()
+	}
+}
+
 // Unanswered says that a site's validator gets no answers from the leader, which may amount to blame.
 // If we lead, asking has the sites from which we have lately had requests.
 func (r *Replica) Unanswered(site protocol.Site, asking protocol.SiteSet) {

@@ -187,6 +187,14 @@ func (s *Server) tellOfBacklog() {
 	}
 }
 
+// FallShort has a coordinator's leader make way, since its link carries far less than the group is rated for.
+// Gathered leaders share that link, and have been hidden by it, so they go too.
+func (s *Server) FallShort() {
+	if s.replica.FallShort(); !s.replica.Spread() && s.failsTimer.Due(s.env.Now(), timing.Tick) {
+		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, SiteFails: true, Backlog: true})
+	}
+}
+
 // tellOwnSite sends a notice to the other groups' replicas. Spread groups of one role have nothing to do with each other's leaders.
 func (s *Server) tellOwnSite(m *protocol.Evicted) {
 	if !s.topology.Has(s.Self) {
@@ -201,12 +209,14 @@ func (s *Server) tellOwnSite(m *protocol.Evicted) {
 
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
-	case m.Backlog:
+	case m.Backlog && m.Unfit:
 		s.replica.NoteBacklog()
 	case m.Unfit:
 		s.replica.SiteUnfit()
 	case !m.SiteFails:
 		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator && !s.replica.Spread())
+	case s.Leads() && m.Backlog:
+		s.replica.FallShort()
 	case s.Leads():
 		s.replica.Blame()
 	}

@@ -6,16 +6,21 @@ import (
 	"kestrel.example/kestrel/internal/base/timing"
 )
 
-// While payments queue at a coordinator, the windows send all that the links and cores will take. Every dip in those then makes
-// a queue in some log, and its leader late. A faulty leader causes a backlog too, but it carries less than the usual load.
+// While payments queue at a coordinator, the windows send all that the links and cores will take. The leader is then late at every dip
+// in those, its full link loses packets, and its callers wait. None of that shows that a successor would do better, and a change adds to the backlog.
+// A faulty leader causes a backlog too, but it carries less than the usual load.
 //
-// So during a backlog each replica adds up what the leader carries beyond the usual. A leader that has such a surplus is working
-// the backlog off, and may be late while its log moves. No leader returns to the preferred site meanwhile, since any change would add to the backlog.
+// So during a backlog each replica adds up what the group carries beyond the usual. While there is such a surplus the leader is loaded,
+// and no lateness, loss or passing blame ends its term. Silence does, and so does a log that stands still, a slow machine, or [history.FallShort].
 type backlog struct {
 	until   time.Duration
-	usual   float64 // bytes of log a second, or zero if the group has shown nothing at a load like this
-	surplus float64 // bytes
+	usual   float64 // bytes of log a second
+	guessed bool    // the group has never carried a load like this calmly, and is held to half of its best
+	surplus float64 // bytes; a successor inherits them
+	recent  float64 // bytes a second, over about a second
 	at      time.Duration
+
+	shortUntil time.Duration // see [history.FallShort]
 
 	// The usual load is that of the last calm second but one, since a backlog shows only a while after the load has risen.
 	lastCalm, calmBytes, calmTime float64
@@ -32,19 +37,31 @@ const (
 	lastingLoad = 4 * demotionTime
 )
 
-// sample is told, at each tick, how many bytes a second the leader applies.
-func (b *backlog) sample(now time.Duration, rate float64) {
+// sample is told, at each tick, how many bytes a second the leader applies. A new leader's connections are cold, so it uses up no surplus.
+func (b *backlog) sample(now time.Duration, rate float64, newLeader bool) {
 	passed := min(now-b.at, suspectAfter).Seconds()
-	switch b.at = now; {
-	case now >= b.until:
-		if b.surplus, b.calmBytes, b.calmTime = 0, b.calmBytes+rate*passed, b.calmTime+passed; b.calmTime >= timing.Failover.Seconds() {
-			b.usual, b.lastCalm, b.calmBytes, b.calmTime = b.lastCalm, b.calmBytes/b.calmTime, 0, 0
-		}
-	case rate > mostSurge*b.usual:
-		b.usual, b.surplus = 0, 0
-	default:
-		b.usual += (rate - b.usual) * passed / lastingLoad.Seconds()
-		b.surplus = min(max(b.surplus+(rate-usualMargin*b.usual)*passed, 0), b.usual*longestSurplus.Seconds())
+	b.at, b.recent = now, b.recent+(rate-b.recent)*passed/timing.Failover.Seconds()
+	if now >= b.until {
+		b.learn(rate, passed)
+		return
+	}
+	memory := lastingLoad
+	if b.guessed = b.guessed || rate > mostSurge*b.usual; b.guessed {
+		b.usual, memory = max(b.usual, b.recent/2), demotionTime
+	}
+	b.usual += (rate - b.usual) * passed / memory.Seconds()
+	if gain := (rate - usualMargin*b.usual) * passed; gain > 0 || !newLeader {
+		b.surplus = min(max(b.surplus+gain, 0), b.usual*longestSurplus.Seconds())
+	}
+}
+
+// learn takes the rate of some seconds in which no payments queued.
+func (b *backlog) learn(rate, seconds float64) {
+	if b.guessed {
+		b.guessed, b.usual, b.lastCalm, b.calmBytes, b.calmTime = false, b.recent, b.recent, 0, 0
+	}
+	if b.surplus, b.calmBytes, b.calmTime = 0, b.calmBytes+rate*seconds, b.calmTime+seconds; b.calmTime >= timing.Failover.Seconds() {
+		b.usual, b.lastCalm, b.calmBytes, b.calmTime = b.lastCalm, b.calmBytes/b.calmTime, 0, 0
 	}
 }
 
@@ -53,3 +70,13 @@ func (s *history) NoteBacklog() {
 	s.look()
 	s.backlog.until = s.view.Now + timing.Settle
 }
+
+// FallShort says that the leader's link carries far less than the cluster is rated for. It may have become thin
+// while it was quiet, and so carry more than usual. Only a coordinator can tell.
+func (s *history) FallShort() {
+	s.look()
+	s.backlog.shortUntil = s.view.Now + electionTimeout
+}
+
+// Loaded reports whether the load explains whatever is said against the leader.
+func (s *history) Loaded() bool { return s.backlog.surplus > 0 && s.view.Now >= s.backlog.shortUntil }

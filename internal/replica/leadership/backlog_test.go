@@ -1,10 +1,13 @@
 package leadership
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // passInBacklog is [rig.until], while payments queue.
@@ -27,7 +30,7 @@ func TestOnlyALeaderThatGainsOnABacklogMayBeLate(t *testing.T) {
 		"it gains on a backlog":        {1500, true, true},
 		"it carries the usual load":    {1000, true, false},
 		"no payments queue":            {1500, false, false},
-		"the group was quiet till now": {50_000, true, false},
+		"the group was quiet till now": {50_000, true, true},
 	} {
 		s := newRig(1)
 		s.says[0].Throughput = 1000
@@ -43,14 +46,69 @@ func TestOnlyALeaderThatGainsOnABacklogMayBeLate(t *testing.T) {
 	}
 }
 
-func TestTheStartOfALoadIsNotTakenForTheUsualOne(t *testing.T) {
-	for calm := 100 * ms; calm < time.Second; calm += 100 * ms {
+func TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest(t *testing.T) {
+	for rate, stays := range map[int]bool{700: true, 250: false} {
 		s := newRig(1)
 		s.says[0].Throughput = 1000
-		s.pass(calm)
-		if s.passInBacklog(time.Second, Evict); s.backlog.surplus > 0 {
-			t.Errorf("a backlog %v after a step from idle excuses the leader", calm)
+		s.passInBacklog(3*time.Second, Evict)
+		s.says[0].Throughput, s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = rate, 600*ms, term, term
+		if took := s.passInBacklog(3*time.Second, Evict); (took == 3*time.Second) != stays {
+			t.Errorf("with a rate of %d it led for %v", rate, took)
 		}
+	}
+}
+
+func TestAStepFromIdleExcusesNoLaterFault(t *testing.T) {
+	s := newRig(1)
+	s.says[0].Throughput = 1000
+	s.passInBacklog(2*time.Second, Evict)
+	s.pass(timing.Settle)
+	s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = 600*ms, term, term
+	requireAbout(t, "it was evicted", s.passInBacklog(time.Minute, Evict), 200*ms)
+}
+
+// newLoaded returns the rig of a site in a group that has been working off a backlog.
+func newLoaded(self protocol.Site) (s *rig, leader *peers.Heartbeat) {
+	s = newRig(self)
+	leader = cmp.Or(s.says[0], s.view.Own)
+	leader.Throughput = 1000
+	s.pass(steadyTime)
+	leader.Throughput = 2000
+	s.passInBacklog(3*time.Second, HandOver)
+	return s, leader
+}
+
+func TestALoadedLeaderMakesWayOnlyForLastingBlameOrAShortfall(t *testing.T) {
+	for name, c := range map[string]struct {
+		fallsShort bool
+		want       time.Duration
+	}{"blame": {false, timing.Settle}, "a shortfall": {true, 0}} {
+		s, _ := newLoaded(0)
+		began := s.view.Now
+		for !s.HandingOver() && s.view.Now < began+steadyTime {
+			if s.Blame(); c.fallsShort {
+				s.FallShort()
+			}
+			s.NoteBacklog()
+			s.until(ms, HandOver)
+		}
+		if took := s.view.Now - began; took < c.want || took > c.want+timing.Failover {
+			t.Errorf("%s moved it after %v", name, took)
+		}
+	}
+}
+
+func TestASuccessorInheritsTheSurplusWhileItsConnectionsAreCold(t *testing.T) {
+	s, leader := newLoaded(1)
+	leader.Leads, s.says[2].Leads, s.view.Leader = false, true, peers.FoundingID(2)
+	for _, h := range []*peers.Heartbeat{leader, s.view.Own, s.says[2], s.says[3], s.says[4]} {
+		h.Term++
+	}
+	if s.passInBacklog(timing.Settle, Evict); !s.Loaded() {
+		t.Error("it has no time to warm them")
+	}
+	if s.passInBacklog(timing.Settle, Evict); s.Loaded() {
+		t.Error("it carries nothing, and is still excused")
 	}
 }
 

@@ -14,6 +14,7 @@ type blame struct {
 	blamedUntil, unechoedUntil time.Duration
 	unansweredUntil            [protocol.Sites]time.Duration
 	byFewUntil                 time.Duration // the only sites that are asking get no answers, and they are no majority
+	unblamedAt                 time.Duration // the last tick without any word
 }
 
 // Blame notes word from outside the group that its leader is not delivering.
@@ -114,8 +115,13 @@ func (s *blame) CutOff() bool {
 	return !heard(silence) && heard(silence+timing.Failover) && !s.stalled() && v.Now-s.stalledAt > silence
 }
 
-// blamed reports whether we have just had such word, or a peer has.
-func (s *blame) blamed() bool { return s.view.Now < s.byFewUntil || s.borneOut() }
+// hasWord reports whether we have just had such word, or a peer has.
+func (s *blame) hasWord() bool { return s.view.Now < s.byFewUntil || s.borneOut() }
+
+// blamed is [blame.hasWord], unless the load explains it. Load delays answers, but only a fault withholds them for longer than a payment may take.
+func (s *blame) blamed() bool {
+	return s.hasWord() && (!s.Loaded() || s.view.Now-s.unblamedAt > timing.Settle)
+}
 
 // borneOut is [blame.blamed] without the word of a few validators.
 func (s *blame) borneOut() bool {

@@ -42,7 +42,7 @@ func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
 	s.patience.sample(v, late)
 	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
-	s.backlog.sample(v.Now, float64(s.leaderThroughput()))
+	s.backlog.sample(v.Now, float64(s.leaderThroughput()), v.Now-s.patience.changedAt < timing.Settle)
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}
