@@ -92,9 +92,7 @@ func TestALoadedLeaderMakesWayOnlyForLastingBlameOrAShortfall(t *testing.T) {
 			s.NoteBacklog()
 			s.until(ms, HandOver)
 		}
-		if took := s.view.Now - began; took < c.want || took > c.want+timing.Failover {
-			t.Errorf("%s moved it after %v", name, took)
-		}
+		requireAbout(t, name+" moved it", s.view.Now-began, c.want)
 	}
 }
 
