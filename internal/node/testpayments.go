@@ -17,7 +17,7 @@ func (v *validatorRole) test(ctx context.Context, mostShards int, expiry int64) 
 	if lead := v.ClockLead(); lead > 0 { // the caller went by the hosts' clocks
 		expiry = time.Now().Add(lead).Unix() + v.Cluster.Genesis.AdmissionWindowSeconds/2
 	}
-	maker := checker.TestMaker{Network: v.Cluster.Genesis.Network, Issuer: v.Cluster.Genesis.Issuer(), Keys: v.keys}
+	maker := checker.TestMaker{Network: v.Cluster.Genesis.Network, Issuer: v.Cluster.Genesis.Issuer(), Keys: v.keys, FirstShard: int(v.Self.Group)}
 	maker.Owners, maker.Homes = v.Placement()
 	payments := maker.Make(mostShards, expiry)
 	answers, answered := make([]atomic.Int32, len(payments)), make(chan struct{}, len(payments))

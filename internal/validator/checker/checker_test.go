@@ -254,3 +254,21 @@ func TestCheckersThatAreAllFarBehindAreSentAnEighthMoreAtMost(t *testing.T) {
 		t.Errorf("%d requests were sent %d times", len(waits), sent)
 	}
 }
+
+func TestALargeClustersTestPaymentsTryEveryWayAndFewAreLarge(t *testing.T) {
+	keys, _ := coinkey.Generate(rand.Reader)
+	layout := protocol.Layout{Coordinators: 20, Shards: 16, PartBits: 8}
+	maker := TestMaker{Network: money.Network{1}, Issuer: money.GenerateKey().Owner(), Keys: keys, Owners: layout.Owners(), Homes: protocol.Homes{Founders: layout.Coordinators}}
+	ways, homes, shards, large := map[[2]uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}, 0
+	for _, p := range maker.Make(layout.Shards, 1<<31) {
+		if ways[[2]uint16{p.Coordinator, p.Shard}] = true; p.Swap.Bytes() > protocol.JumboBytes {
+			homes[p.Coordinator], shards[p.Shard], large = true, true, large+1
+		}
+	}
+	if len(ways) != layout.Coordinators*layout.Shards || len(homes) != layout.Coordinators || len(shards) != layout.Shards || large > largeTests {
+		t.Errorf("%d ways are tried, and %d large payments try %d coordinators and %d shards", len(ways), large, len(homes), len(shards))
+	}
+	if maker.FirstShard = 19; maker.Make(1, 1<<31)[0].Shard != 3 {
+		t.Error("it did not begin at the shard that it was given")
+	}
+}
