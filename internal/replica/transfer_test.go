@@ -104,6 +104,25 @@ func TestTheLogIsLongOnlyWhileAPeerNeedsIt(t *testing.T) {
 	requireShort()
 }
 
+func TestTwoSitesThatWereLongAwayReturnByTheLogIfTheDisksHadRoom(t *testing.T) {
+	for _, nearlyFull := range []bool{false, true} {
+		limits := smallLimits
+		limits.SpareLogBytes = 4 * limits.LogBytes
+		g := foundGroup(t, 1, limits)
+		g.nearlyFull = nearlyFull
+		g.start(g.nodes...)
+		g.Run(5 * time.Second)
+		g.crash(g.d)
+		g.crash(g.e)
+		g.Run(pastTheLog + 5*time.Second)
+		g.start(g.d, g.e)
+		g.awaitHealth(10*time.Second, g.d, g.e)
+		g.require(g.d.hasSaid("fetching") == nearlyFull && g.e.hasSaid("fetching") == nearlyFull, "with disks nearly full: %t, they returned the other way", nearlyFull)
+		g.Run(5 * time.Second)
+		g.require(g.a.bytesIn(".wal") < limits.LogBytes/2, "a still has %d bytes of log", g.a.bytesIn(".wal"))
+	}
+}
+
 func TestReplicasSaveInTurn(t *testing.T) {
 	g := newGroup(t)
 	for range 3 {
