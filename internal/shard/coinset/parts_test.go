@@ -2,6 +2,7 @@ package coinset
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 
 	"kestrel.example/kestrel/internal/lab/world"
@@ -34,6 +35,37 @@ func TestASetThatIsCreatedByPartOpensWhole(t *testing.T) {
 	defer set.Close()
 	if coin := evenParts(1, options, uint64(each))[0](5)[each-1]; len(cp.Blobs) < 2 || set.Len() != int64(each<<options.PartBits) || !set.Has(&coin) {
 		t.Errorf("%d blobs gave %d coins, or lack one", len(cp.Blobs), set.Len())
+	}
+}
+
+func TestBlobsThatAreReadAheadAreCheckedAndPlayedInOrder(t *testing.T) {
+	dir, err := storage.OpenDir(t.TempDir())
+	check(t, err)
+	defer dir.Close()
+	options := Options{PartBits: 4}
+	cp, err := CreateByPart(dir, options, 1<<30, evenParts(3, options, 500))
+	check(t, err)
+	set, err := Open(dir, cp, options)
+	check(t, err)
+	defer set.Close()
+	for part := range 1 << options.PartBits { // each removal gives a position, which is right only after those before it
+		for _, coin := range set.Part(part)[:100] {
+			set.Remove(&coin)
+		}
+		save := set.Save()
+		cp, err = save.Write(dir)
+		check(t, err)
+		save.Done()
+	}
+	loaded, err := open(dir, cp, options, 3)
+	check(t, err)
+	defer loaded.Close()
+	if len(cp.Blobs) < manyBlobs+readAhead+playBehind || loaded.Digest() != set.Digest() {
+		t.Errorf("%d blobs gave %d of %d coins", len(cp.Blobs), loaded.Len(), set.Len())
+	}
+	check(t, dir.Remove(cp.Blobs[manyBlobs/2].Name()))
+	if _, err := open(dir, cp, options, 3); !errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("without a blob: %v", err)
 	}
 }
 
