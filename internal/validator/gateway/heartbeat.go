@@ -51,10 +51,20 @@ func (h *heartbeat) noteResponse(answers int, now time.Time) (quiet bool) {
 		h.timer.Reset(idleHeartbeatTime)
 	case h.quiet:
 		h.timer.Reset(quietHeartbeatTime)
-	default: // all such streams share one wake-up
-		h.timer.Reset(heartbeatTime - time.Duration(now.UnixNano())%heartbeatTime)
+	default: // all such streams share a few wake-ups, and one that has answers often needs none
+		h.timer.Reset(heartbeatTime - time.Duration(now.UnixNano())%(heartbeatTime/4))
 	}
 	return h.quiet
+}
+
+// wait returns after so long, or sooner if a response is owed.
+func (h *heartbeat) wait(d time.Duration) {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-h.timer.C:
+		}
+	}
 }
 
 // news is what streams say of Info's answer, so that their callers need not keep asking for that.
