@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ const (
 	manyProviders = 10_000
 	// dialsAtOnce keeps a run's preparation from being a flood of handshakes.
 	dialsAtOnce = 128
+	// streamsOpenAfter is how long a client takes to open its streams, if it sends nothing. Real providers do not all start with their first payments.
+	streamsOpenAfter = 4 * time.Second
 )
 
 // A Caller says as whom a client connects, and where it is at home.
