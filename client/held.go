@@ -60,6 +60,14 @@ func (h *heldCalls) release(j *journal, now time.Duration) <-chan struct{} {
 	return tried
 }
 
+// within shortens the time to the next look at the calls, if there are any, since they have deadlines.
+func (h *heldCalls) within(wait time.Duration) time.Duration {
+	if len(h.calls) > 0 {
+		return min(wait, journalInterval)
+	}
+	return wait
+}
+
 // end makes every Done that is left, once the journal has closed.
 func (h *heldCalls) end(j *journal) { h.release(j, sender.Never) }
 

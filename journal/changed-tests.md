@@ -976,3 +976,4 @@ Three readers who wrote none of these changes judged them.
 | `TestOneFlippedBitStopsNoCoordinatorForGood`, `flipInTable` | It looks for the payment's tag and tail in a bucket's list, since the table has gone. | As strict: the same bit, restarts and limits, and by reading it hits the live name. But a stale copy would also count as found, so a later change of layout could pass unseen. |
 | `TestNobodyIsBlamedForOverloadOrForASilentShard` | A further minute beside a silent shard, on a full link. | Stricter. With the mended windows it no longer filled the link, and missed its planted bug. |
 | `TestOnlyALeaderThatGainsOnABacklogMayBeLate`, `TestTheStartOfALoadIsNotTakenForTheUsualOne` | A step from idle now excuses a leader, on purpose, so one case of the first is reversed. The second gave way to `TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest` and `TestAStepFromIdleExcusesNoLaterFault`. `TestALeaderThatBecameThinWhileItWasQuietIsReplaced`, which that rule served, is unchanged. | verdict: awaited |
+| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none. No wait changed. | verdict: awaited |

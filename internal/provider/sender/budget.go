@@ -29,6 +29,7 @@ const (
 // they have moved. They borrow, up to what was offered in the last [briefTrouble], and later answers repay it.
 type budget struct {
 	minPerSecond float64
+	saves        bool       // up to leastResends of those, since they are too few for each tick to have one
 	backlogs     []*backlog // one for each reason
 	gauge        gauge
 
@@ -139,6 +140,10 @@ func (u *budget) release(now, elapsed time.Duration, send drain) {
 		}
 		b.perSecond = max(b.perSecond, float64(b.size())/drainTime.Seconds(), 2*u.offered/briefTrouble.Seconds())
 		b.release(now, share+b.allowance(elapsed), send)
+	}
+	if u.saves {
+		saved := min(left, leastResends)
+		u.trickle, left = u.trickle+float64(saved), left-saved
 	}
 	u.repay(float64(left))
 }

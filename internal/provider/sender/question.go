@@ -141,13 +141,20 @@ func (r *Validator) behindNow(now time.Duration) time.Duration {
 }
 
 // soonest picks the stream for a payment's question, or returns nil. Validators that are about as quick share the questions.
+// A thrifty sender keeps to one of them, so that its other streams stay quiet.
 func (r *router) soonest(p *Payment) (best *Stream) {
-	least := Never
+	least, thrifty := Never, r.thrifty()
 	for _, s := range r.streams {
 		if !s.takesRefs || s.site == p.firstSite() || !s.canSend(r.now) {
 			continue
 		}
-		behind := s.record.behindNow(r.now) + max(r.excess(s), 0) + upTo(r.random, steadyInterval)
+		behind := s.record.behindNow(r.now) + max(r.excess(s), 0)
+		if !thrifty || s != r.asked {
+			behind += upTo(r.random, steadyInterval)
+		}
+		if thrifty && s != r.asked {
+			behind += steadyInterval / 2
+		}
 		if s.record == p.question.lastAsked {
 			behind += lateAfter
 		}
@@ -155,6 +162,7 @@ func (r *router) soonest(p *Payment) (best *Stream) {
 			best, least = s, behind
 		}
 	}
+	r.asked = best
 	return best
 }
 

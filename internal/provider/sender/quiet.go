@@ -10,13 +10,14 @@ import (
 )
 
 // Thousands of providers each send a payment now and then. Heartbeats and probes would cost the validators far more
-// than those payments do. So a sender that is not busy has its streams quiet, and seldom probes.
+// than those payments do. So a sender that is not busy has its streams quiet, and seldom probes. Trouble strikes all of them at once,
+// so what each adds to it follows its own load: the later its payments are, the fewer messages it sends, and it repeats at most twice as many as it is offered, unless answers earn more.
 //
 // A quiet stream's silence counts only from when a response is owed. So a payment leaves a lost site as soon as
 // it would leave any other stream. The sender then cannot know which other sites are lost, so it first tests them all.
 const (
 	// A sender is busy once it has been offered busyPayments within about [timing.Settle], and until it has long had a quarter of that.
-	busyPayments = 512
+	busyPayments = 2048
 	busyFor      = time.Minute
 	// ordinaryBytes is the most that counts as one of those.
 	ordinaryBytes = 512
@@ -25,7 +26,13 @@ const (
 	// testAfter is the silence of a quiet stream at which the others are tested. The nearer ones answer before [SilentAfter].
 	testAfter = api.QuietHeartbeatInterval + tolerance/2
 	// paymentsPerProbe earn a thrifty sender a probe. It may always send one in each [Probation], or in each second while a payment is late.
-	paymentsPerProbe = 32
+	paymentsPerProbe = 64
+	// A thrifty sender gathers payments for this part of the time that its oldest copy has waited, and for at most longestRest.
+	gatherShare = 8
+	// longestRest is the time between its ticks while a payment is under way. More would pass for a stall.
+	longestRest = stallAfter - steadyInterval
+	// leastResends is how many copies it may always repeat in a second, and how many of those it may save up.
+	leastResends = 8
 	// idleInterval is the time between ticks while nothing is under way.
 	idleInterval = timing.Failover
 )
@@ -66,6 +73,7 @@ type quietness struct {
 	roundTrip               time.Duration // as the stream opened, or 0
 	promptedAt              time.Duration // when a message last left that is to be answered at once
 	testedAt                time.Duration // and when one last did because other streams were silent
+	usedAt                  time.Duration // when a batch last did
 }
 
 // NoteRoundTrip takes the time that the validator took to answer something. Call it only before the stream is opened.
@@ -81,7 +89,7 @@ func (q *quietness) mark(link Link, now time.Duration, batch *api.SubmitStreamRe
 	if batch.Quiet = q.offered && q.load.allowsQuiet(); q.asked && !batch.Quiet {
 		q.prompt(link, now, false)
 	}
-	q.asked = batch.Quiet
+	q.asked, q.usedAt = batch.Quiet, now
 }
 
 func (q *quietness) prompt(link Link, now time.Duration, quiet bool) {
@@ -114,7 +122,8 @@ func (r *router) thrifty() bool {
 func (r *router) adjustHeartbeats() {
 	for _, s := range r.streams {
 		q := &s.quiet
-		if q.offered && s.link.HasRoom() && (q.asked && r.load.busy || !q.asked && r.load.allowsQuiet() && len(s.copies) == 0) {
+		spare := len(s.copies) == 0 && (r.load.allowsQuiet() || !r.load.busy && r.now-q.usedAt > timing.Settle)
+		if q.offered && s.link.HasRoom() && (q.asked && r.load.busy || !q.asked && spare) {
 			q.prompt(s.link, r.now, !q.asked)
 		}
 	}
@@ -143,17 +152,27 @@ func (r *router) mayProbe() bool {
 		r.load.payments*since.Seconds()/timing.Settle.Seconds() >= paymentsPerProbe
 }
 
-// Rest returns how long a thrifty sender needs no tick if no payment comes, or 0 if it needs the usual ones.
-// An event may end that. A new payment should have a tick after [Sender.UntilBatch].
-func (d *Sender) Rest() time.Duration {
-	if !d.thrifty() || d.hasWork() {
-		return 0
+// minResendsPerSecond is [Limits.MinResendsPerSecond], or less for a thrifty sender.
+func (d *Sender) minResendsPerSecond() float64 {
+	if !d.thrifty() {
+		return d.limits.MinResendsPerSecond
 	}
+	return min(max(2*d.budget.offered/briefTrouble.Seconds(), leastResends), d.limits.MinResendsPerSecond)
+}
+
+// Rest returns how long a thrifty sender needs no tick if no payment comes, or 0 if it needs the usual ones.
+// An event may shorten that. A new payment should have a tick after [Sender.UntilBatch].
+func (d *Sender) Rest() time.Duration {
 	next := d.alarms.soonest()
-	if next == nil {
+	if !d.thrifty() {
+		return 0
+	} else if next == nil {
 		return idleInterval
 	}
-	rest := stallAfter - steadyInterval
+	rest := min(longestRest, next.deadline-d.now)
+	if d.hasWork() {
+		rest = min(rest, d.lastTick+d.gatherTime()-d.now)
+	}
 	for _, s := range d.streams {
 		if silence := s.silence(d.now); silence <= testAfter {
 			rest = min(rest, testAfter-silence)
@@ -161,7 +180,7 @@ func (d *Sender) Rest() time.Duration {
 			rest = min(rest, steadyInterval)
 		}
 	}
-	return max(min(rest, next.deadline-d.now), TickInterval)
+	return max(rest, TickInterval)
 }
 
 // hasWork reports whether anything waits to be sent.
@@ -170,7 +189,23 @@ func (d *Sender) hasWork() bool {
 		slices.ContainsFunc(d.budget.backlogs, func(b *backlog) bool { return b.size() > 0 })
 }
 
+// gatherTime returns the time between a thrifty sender's batches.
+func (d *Sender) gatherTime() time.Duration {
+	var waited time.Duration
+	for _, s := range d.streams {
+		if len(s.copies) > 0 && s.inTouch(d.now) {
+			waited = max(waited, d.now-s.copies[0].sent)
+		}
+	}
+	for _, b := range d.budget.backlogs {
+		if b.inUse(d.now) {
+			waited = max(waited, b.latest-b.began)
+		}
+	}
+	return min(max(waited/gatherShare, steadyInterval), longestRest)
+}
+
 // UntilBatch returns how long a new payment should wait for others while the sender rests. One that comes alone leaves at once.
 func (d *Sender) UntilBatch(now time.Duration) time.Duration {
-	return max(d.load.batchAt+steadyInterval-now, 0)
+	return max(d.load.batchAt+d.gatherTime()-now, 0)
 }

@@ -130,6 +130,7 @@ type router struct {
 	usualAt    time.Duration // when that last rose
 	usualDelay time.Duration // the median delay
 	turn       int
+	asked      *Stream // that was last picked for questions, or nil
 
 	load load
 

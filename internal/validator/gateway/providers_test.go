@@ -172,15 +172,36 @@ func TestAClientsConnectionsAndHeartbeatsFollowItsLoad(t *testing.T) {
 		if wait := s.pay(20, 500*time.Millisecond); wait > 2*settleTime || s.copies.Load() != 20 || s.writes.Load() > 20*7 {
 			t.Errorf("20 payments take up to %v, %d copies and %d packets", wait, s.copies.Load(), s.writes.Load())
 		}
-		wait := s.pay(800, time.Millisecond)
+		s.writes.Store(0)
+		if wait := s.pay(1050, time.Second/350); wait > 2*settleTime || s.conns.Load() != protocol.Sites+1 || s.writes.Load() > 1050*3/4 {
+			t.Errorf("350 a second take up to %v, %d connections and %d packets", wait, s.conns.Load(), s.writes.Load())
+		}
+		wait := s.pay(2400, time.Millisecond/4)
 		if time.Sleep(3 * time.Second); wait > 2*settleTime || s.conns.Load() != 2+4*4 {
 			t.Errorf("a burst takes up to %v, on %d connections", wait, s.conns.Load())
 		}
 		time.Sleep(100 * time.Second)
 		expectIdle("after the burst")
-		if wait := s.pay(4, time.Second); wait > 2*settleTime || s.copies.Load() != 824 {
-			t.Errorf("the next payments take up to %v, and there have been %d copies of 824", wait, s.copies.Load())
+		if wait := s.pay(4, time.Second); wait > 2*settleTime || s.copies.Load() != 3474 {
+			t.Errorf("the next payments take up to %v, and there have been %d copies of 3474", wait, s.copies.Load())
 		}
+	})
+}
+
+// Thousands of clients meet the same trouble at once.
+func TestAQuietClientSendsLessWhileItsPaymentsAreLate(t *testing.T) {
+	withFiveSites(t, func(t *testing.T, s *fiveSites) {
+		const payments, every = 1000, 5 * time.Millisecond
+		s.writes.Store(0)
+		s.pay(payments, every)
+		calm := s.writes.Swap(0)
+		for _, core := range s.cores {
+			core.extra.Store(int64(time.Second))
+		}
+		if s.pay(payments, every); s.writes.Load() > calm || s.copies.Load() > 2*payments+payments/10 {
+			t.Errorf("late payments take %d packets, prompt ones %d, and both %d copies", s.writes.Load(), calm, s.copies.Load())
+		}
+		t.Log(calm, s.writes.Load(), s.copies.Load())
 	})
 }
 
