@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/api/walletapi"
+	"kestrel.example/kestrel/internal/base/uptime"
 )
 
 // SetNonces replaces the source of payments' nonces, until a test ends.
@@ -58,7 +59,7 @@ func (s *Store) LookAsOf1952eb96(ctx context.Context, c Cluster) error { return 
 
 // MakeInAnotherBoot makes a store one that was made under a clock that was so fast, before its host last started.
 func (s *Store) MakeInAnotherBoot(fastSeconds int64) error {
-	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime{Boot: "another"} })
+	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime.Reading{Boot: "another"} })
 }
 
 // AsEarlierRelease leaves a list that begin begins as 1bac1a95 would have: with no number, and not in the row of the lists.
@@ -99,5 +100,5 @@ func (w *Wallet) ShowRequest(ctx context.Context, c Cluster, reference string) (
 
 // MakeWithNoUptime makes a store one that was made on a system with no /proc, under a clock that was so fast.
 func (s *Store) MakeWithNoUptime(fastSeconds int64) error {
-	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime{} })
+	return s.changeFence(func(row *fenceRow) { row.Made, row.Uptime = row.Made+fastSeconds, uptime.Reading{} })
 }

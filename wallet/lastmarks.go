@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/uptime"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
@@ -37,7 +38,7 @@ type marksRow struct {
 	Next markPlace `json:"next,omitzero"`
 	Made int64     `json:"made,omitempty"`
 	// Uptime is the host's uptime then, if it tells that.
-	Uptime uptime `json:"uptime,omitzero"`
+	Uptime uptime.Reading `json:"uptime,omitzero"`
 	// Revoked has the hash of each revoked token for which the cluster has no mark yet.
 	Revoked [][]byte `json:"revoked,omitempty"`
 }
@@ -85,7 +86,7 @@ func (m marks) lookFrom(row *fenceRow) markPlace {
 	switch {
 	case from.Expiry != 0:
 	case row.Made != 0:
-		if age, known := row.Uptime.since(); known && timeOfDay(m.info).Add(-age).Sub(time.Unix(row.Made, 0)).Abs() <= clockTolerance {
+		if age, known := row.Uptime.Age(); known && timeOfDay(m.info).Add(-age).Sub(time.Unix(row.Made, 0)).Abs() <= clockTolerance {
 			from.Expiry = m.roundUp(min(row.Made, now-int64(age/time.Second)))
 		}
 	default:

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/licence"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
@@ -78,6 +79,9 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 			if o.hosts.file != "" && o.units.wanted {
 				start = "On each host, as root, start its nodes: kestrel unpack DIR --systemd"
 			}
+			if len(o.issuerKeys) > 0 {
+				start += "\n     Once they run, let them found the ledger, from here: kestrel licence"
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
 				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, o.siteNeeds(c), handOut, start)
 			return err
@@ -94,9 +98,9 @@ Next:
   1. %s.
      Keep no copy: a replica that founds its group twice can lose payments.
      The cluster starts once all five sites run, which must be within 30 days.
-  2. Back up offline/, and take it off this machine. Without its coin.key no coin can ever be spent.
-  3. Hand out credentials/.
-  4. %s
+  2. %s
+  3. Back up offline/, and take it off this machine. Without its coin.key no coin can ever be spent.
+  4. Hand out credentials/.
 `
 
 // siteNeeds returns the lines that say what each site must have, if a rate was given.
@@ -165,6 +169,9 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 	}
 	c, err := cluster.Create(o.dir, plan)
 	if err != nil {
+		return nil, err
+	}
+	if err := licence.Announce(c.OfflineDir(), c, licence.Founding{}); err != nil {
 		return nil, err
 	}
 	var bundles map[string]*cluster.Cluster

@@ -229,7 +229,7 @@ func fetchRestoreCommand() *cobra.Command {
 		Use:   "fetch --from STORE --anchors PLACE",
 		Short: "Write each host's bundle of the last build",
 		Long: `Write the bundles, and bring the cluster file up to date. Move each bundle to its host, keep no copy, and start its nodes.
-From now on this ledger is never built again. Only one bundle ever gets a replica's first checkpoint.
+Then run "kestrel licence" here, unless the cluster is a trial. From now on this ledger is never built again. Only one bundle ever gets a replica's first checkpoint.
 In any later one that replica is empty, and copies its peers' state.
 The command ends once the cluster can start, which is one admission window after the build.
 
@@ -272,6 +272,6 @@ The command ends once the cluster can start, which is one admission window after
 			cmd.PrintErrf("The bundles are written, and you may install them now. The cluster can start at %s, when the old one's payments have all expired. It is safe to interrupt this wait.\n", opens.UTC().Format(time.RFC3339))
 			sleep.For(cmd.Context(), time.Until(opens))
 		}
-		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. A group starts once four sites run, or after a day all five.%s", build, text)
+		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. Then run `kestrel licence` here. A group starts once four sites run, or after a day all five.%s", build, text)
 	})
 }

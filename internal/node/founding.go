@@ -13,7 +13,8 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// Sites that are installed again from kept bundles look like a new cluster. See journal/founding-once.md.
+// Sites that are installed again from kept bundles look like a new cluster. These ages guard a trial, which needs no licence, and
+// any cluster whose offline/ has gone back to before its licences. See journal/founding-once.md.
 const (
 	// freshFor is how long after their writing four sites' bundles of a restore may found a group without the fifth.
 	freshFor = 24 * time.Hour

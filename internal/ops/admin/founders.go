@@ -71,8 +71,8 @@ func record(path string, token []byte) (first bool, err error) {
 
 // ClaimFromPeers asks the other replicas of a group of genesis whether the holder of a token
 // may found this one. It asks until one has refused, or as many as are needed have agreed and each has had its time to answer.
-// Three that vote are always enough, since the replica then only joins a ledger that runs.
-func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string, needed int) (granted bool, err error) {
+// Unless licence is nil, it also waits until that is closed. Three that vote are always enough, since the replica then only joins a ledger that runs.
+func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string, needed int, licence <-chan struct{}) (granted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type word struct {
@@ -80,9 +80,9 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 		verdict
 	}
 	words := make(chan word)
+	askVotes := needed > protocol.Majority || licence != nil
 	for _, peer := range peersOf(self) {
 		go func() {
-			askVotes := needed > protocol.Majority
 			for v, pause := silent, retryPause; v == silent || v == agrees && askVotes; sleep.For(ctx, pause) {
 				if v = c.offerToken(ctx, peer, token, askVotes); v == agrees {
 					pause = attemptTimeout
@@ -96,7 +96,7 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 		}()
 	}
 	var agreed, voting, tried protocol.SiteSet
-	for patience := time.After(attemptTimeout); agreed.Len() < needed && voting.Len() < protocol.Majority || patience != nil && tried.Len() < protocol.Sites-1; {
+	for patience := time.After(attemptTimeout); (agreed.Len() < needed || licence != nil) && voting.Len() < protocol.Majority || patience != nil && tried.Len() < protocol.Sites-1; {
 		select {
 		case w := <-words:
 			if tried |= protocol.SetOf(w.site); w.verdict == refuses {
@@ -107,6 +107,8 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 			if w.verdict == agreesAndVotes {
 				voting |= protocol.SetOf(w.site)
 			}
+		case <-licence:
+			licence = nil
 		case <-patience:
 			patience = nil
 		case <-ctx.Done():

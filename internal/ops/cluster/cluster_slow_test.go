@@ -79,11 +79,11 @@ func TestEachNodeGetsOnlyItsOwnSecrets(t *testing.T) {
 			}
 			return nil
 		})
-		want := "[credential.pem data/founding map.json written.txt]"
+		want := "[credential.pem data/founding licence.txt map.json written.txt]"
 		if node.Role == protocol.Validator {
 			want = "[coin.key credential.pem map.json written.txt]"
 		} else if node.Role == protocol.Coordinator {
-			want = "[credential.pem data/founding map.json tag.key written.txt]"
+			want = "[credential.pem data/founding licence.txt map.json tag.key written.txt]"
 		}
 		if fmt.Sprint(files) != want || must(c.NodeCredential(node)).Name != node.String() {
 			t.Errorf("%s has %s, want %s", node, files, want)

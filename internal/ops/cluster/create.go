@@ -215,7 +215,7 @@ func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, tr
 		first.Accept(id.Name, id.Serial)
 		errs = append(errs, err)
 	}
-	offline := Offline{authority, coinKeys}
+	offline := Offline{authority, coinKeys, c.IsTrial(c.OfflineDir()) || c.Genesis.Minted > 0} // anyone can spend what the lab has funded
 	errs = append(errs, offline.SignFirst(c, first))
 	c.Adopt(first)
 	for node := range c.Nodes {

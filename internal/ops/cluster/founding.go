@@ -11,12 +11,16 @@ import (
 // writtenName is a file in a founder's directory, with the time at which its first bundle was written.
 const writtenName = "written.txt"
 
-// dateBundle leaves out a map that is founded again. That asks no peer, and its hosts may run a release that refuses the file.
-func (c *Cluster) dateBundle(node protocol.Node) error {
-	if c.generation(node) > c.Map().Topology.LastRestore().Version {
+// writeTerms leaves out a map that is founded again. That asks no peer, and its hosts may run a release that refuses the files.
+func (o Offline) writeTerms(bundle *Cluster, node protocol.Node) error {
+	if bundle.generation(node) > bundle.Map().Topology.LastRestore().Version {
 		return nil
 	}
-	return ReplaceFile(c.nodeFile(node, writtenName), []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o600)
+	err := ReplaceFile(bundle.nodeFile(node, writtenName), []byte(time.Now().UTC().Format(time.RFC3339)+"\n"), 0o600)
+	if err != nil || !node.Role.HasLog() {
+		return err
+	}
+	return o.writeLicenceTerms(bundle, node)
 }
 
 // BundleWritten returns when a founder's first bundle was, if that is known.

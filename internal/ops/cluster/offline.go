@@ -14,6 +14,7 @@ import (
 type Offline struct {
 	authority *pki.Authority
 	coinKeys  *coinkey.Keys
+	trial     bool
 }
 
 // ReadOffline reads a cluster's offline keys from a directory. It refuses a copy from before a rotation.
@@ -27,7 +28,7 @@ func ReadOffline(dir string, c *Cluster) (Offline, error) {
 		return Offline{}, err
 	}
 	keys, err := c.OfflineCoinKeys(dir)
-	return Offline{authority, keys}, err
+	return Offline{authority, keys, c.IsTrial(dir)}, err
 }
 
 // Issued reports whether a serial is of the authority that issues now.
@@ -66,7 +67,7 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
-	err := errors.Join(o.writeNode(bundle, node, bundle.Endpoint(node), mapName), bundle.dateBundle(node))
+	err := errors.Join(o.writeNode(bundle, node, bundle.Endpoint(node), mapName), o.writeTerms(bundle, node))
 	if !node.Role.HasLog() {
 		return err
 	}

@@ -25,7 +25,7 @@ var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"
 const awaitedName = "awaited.txt"
 
 // bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
-var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, archiveName, writtenName, "data/" + directory.FirstName, "data/" + FoundingMarker, credentialName}
+var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, archiveName, writtenName, licenceName, "data/" + directory.FirstName, "data/" + FoundingMarker, credentialName}
 
 // bundledBlobs matches the files of a restored replica's first checkpoint, which are installed before those.
 const bundledBlobs = "data/*" + storage.BlobSuffix

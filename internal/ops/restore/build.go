@@ -13,9 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/uptime"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/licence"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -38,6 +40,18 @@ type build struct {
 	Number  uint64                         `json:"number"` // of its objects
 	Groups  map[backup.Group][]backup.File `json:"groups"`
 	Map     []byte                         `json:"map"` // signed, and naming the hash of the rest
+
+	// Uptime is that of its machine at its date. Whole says that no payment was lost, so that the date does not matter.
+	Uptime uptime.Reading `json:"uptime,omitzero"`
+	Whole  bool           `json:"whole,omitzero"`
+}
+
+// founding returns what the register of licences must know of the build that has a name.
+func (b *build) founding(name string) licence.Founding {
+	if b.Whole {
+		return licence.Founding{Build: name}
+	}
+	return licence.Founding{Build: name, BuiltAt: b.At, Uptime: b.Uptime}
 }
 
 // isAhead reports whether it was built by a clock that was ahead of this one.
@@ -126,7 +140,8 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err != nil {
 		return Built{}, err
 	}
-	b := &build{Format: buildFormat, At: p.input.Now.UTC(), Version: first.Version, Number: p.source.Newest.Number + 1}
+	b := &build{Format: buildFormat, At: p.input.Now.UTC(), Version: first.Version, Number: p.source.Newest.Number + 1, Uptime: uptime.Now()}
+	b.Uptime.Elapsed -= time.Since(p.input.Now)
 	uploads := map[backup.Group]*backup.Upload{}
 	p.input.Out = func(group backup.Group) storage.FS {
 		uploads[group] = d.Store.NewUpload(ctx, b.Number, p.storedLog(group).From.Files)
@@ -143,7 +158,7 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.addHomes(first, ledger.Homes()); err != nil {
 		return Built{}, err
 	}
-	b.Opens, first.Topology.Level = p.Opens, p.Level
+	b.Opens, b.Whole, first.Topology.Level = p.Opens, p.Span == protocol.Span{}, p.Level
 	first.Topology.Stamped = first.Topology.Stamped || ledger.NeedsStamps()
 	if b.Groups, err = d.upload(ctx, ledger, &first.Topology, uploads); err != nil {
 		return Built{}, err

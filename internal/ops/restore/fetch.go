@@ -22,6 +22,7 @@ import (
 	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/licence"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -110,6 +111,11 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 	fresh := slices.DeleteFunc(slices.Clone(nodes), func(n *Fetched) bool { return n.Kept })
 	if err := f.copyAll(ctx, fresh); err != nil { // first, so that a build which is damaged can still be replaced
 		return "", nil, err
+	}
+	if fate != fetched { // or the ledger may have been founded under an earlier release, which kept no licences
+		if err := licence.Announce(d.Offline, c, f.founding(f.name)); err != nil {
+			return "", nil, err
+		}
 	}
 	for _, r := range slices.Backward(f.registers[:]) {
 		if err := r.take(ctx, f.name); err != nil {

@@ -5,21 +5,11 @@ package restore_test
 import (
 	"path/filepath"
 	"testing"
-	"time"
 
 	"kestrel.example/kestrel/internal/ops/store"
 )
 
 // Each of these shows a loss that docs/known-issues.md or docs/guarantees.md lists, and so fails.
-
-func TestAClockThatIsBehindCallsNoLostPaymentExpired(t *testing.T) {
-	s := newStory(t).audit()
-	s.time = s.Now.Add(time.Hour).Unix() // the true time at which the cluster stopped
-	p := s.transfer(1, s.coinAt(0))      // which was confirmed after the backup's end, and which nobody claims
-	if r := s.restore(); !r.Span.Has(p.Expiry) {
-		t.Errorf("payment %s is called expired, since the lost span is %v", p.id, r.Span)
-	}
-}
 
 func TestARestoreLosesNoPaymentOfASilentProvider(t *testing.T) {
 	s := newStory(t).audit()

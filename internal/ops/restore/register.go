@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -130,12 +129,9 @@ func (r register) take(ctx context.Context, build string) error {
 
 // putOnce reports whether a name has some content, which it is given unless it has any.
 func (r register) putOnce(ctx context.Context, name string, content []byte) (has bool, _ error) {
-	stored, err := content, r.Put(ctx, name, content)
-	if errors.Is(err, fs.ErrExist) {
-		stored, err = r.Get(ctx, name)
-	}
+	has, err := store.PutOnce(ctx, r, name, content)
 	if err != nil {
 		return false, fmt.Errorf("writing %s in %s: %w", name, r.where, err)
 	}
-	return bytes.Equal(stored, content), nil
+	return has, nil
 }

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -45,6 +46,15 @@ type Store interface {
 	List(ctx context.Context, folder string) ([]string, error)
 	// Delete removes an object, if it is there.
 	Delete(ctx context.Context, name string) error
+}
+
+// PutOnce reports whether a name has some content, which it is given unless it has any.
+func PutOnce(ctx context.Context, s Store, name string, content []byte) (has bool, _ error) {
+	stored, err := content, s.Put(ctx, name, content)
+	if errors.Is(err, fs.ErrExist) {
+		stored, err = s.Get(ctx, name)
+	}
+	return err == nil && bytes.Equal(stored, content), err
 }
 
 // Open returns the store at file:///DIR or s3://BUCKET/PREFIX. A plain path stands for the first.
