@@ -31,7 +31,7 @@ const (
 // A Verb says what a command does.
 type Verb string
 
-// The verbs, each with the fields of [Command] that it reads. All but the last three are for operators.
+// The verbs, each with the fields of [Command] that it reads. All but the last four are for operators.
 const (
 	Add          Verb = "add"           // Endpoints, of the nodes that [Map.NewNodes] names
 	Remove       Verb = "remove"        // Role and Group, of a shard, a validator or a checker
@@ -48,6 +48,7 @@ const (
 	UseCoinKey   Verb = "use-coin-key"  // Amount, which is the version
 	Publish      Verb = "publish"       // Provider and Addresses
 	Wait         Verb = "wait"          // Job and Seconds; the map's leader says how much is left of a cut's wait
+	Watch        Verb = "watch"         // Backups and After; the map's leader lists those that have begun a store
 	Claim        Verb = "claim"         // a new replica asks for the right to found its place in its group
 	Advance      Verb = "advance"       // After; the map's leader takes the jobs as far as the facts allow
 )
@@ -74,6 +75,7 @@ type Command struct {
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
 	Issuer    money.Owner                `json:"issuer,omitzero" level:"1"`
 	Addresses []string                   `json:"addresses,omitzero" level:"3"`
+	Backups   []Backup                   `json:"backups,omitzero" level:"3"`
 
 	// These two go with Issuer; see [protocol.IssuerDate].
 	Overrules     uint64 `json:"overrules,omitzero" level:"2"`
@@ -187,14 +189,15 @@ func (c Command) authorize(m *Map) error {
 	node, generation, isNode := protocol.HolderOf(c.Caller.Serial)
 	inService := isNode && m.Knows(node, generation) && generation <= m.Version
 	_, repeated := m.Made(c.Token)
+	leaders := c.Verb == Advance || c.Verb == Wait || c.Verb == Watch
 	switch {
-	case (c.Verb == Advance || c.Verb == Wait) && inService && node.Role == protocol.Map:
+	case leaders && inService && node.Role == protocol.Map:
 		return nil
 	case c.Token == "" || len(c.Token) > maxTokenBytes || repeated:
 		return errors.New("a command needs a token that has not been used")
 	case c.Verb == Claim && inService:
 		return nil
-	case c.Verb == Claim || c.Verb == Advance || c.Verb == Wait || c.Caller.Role != protocol.Operator:
+	case c.Verb == Claim || leaders || c.Caller.Role != protocol.Operator:
 		return fmt.Errorf("%s %q may not give the command %q", c.Caller.Role, c.Caller.Name, c.Verb)
 	case !m.Admits(c.Caller.Role, c.Caller.Name, c.Caller.Serial):
 		return errors.New("use an operator's credential that has not been revoked")
@@ -244,6 +247,8 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.useCoinKey(c.Amount, reports)
 	case Wait:
 		err = m.countDown(c.Job, c.Seconds)
+	case Watch:
+		err = m.watch(c.Backups, c.After)
 	case Claim:
 		node, _, _ := protocol.HolderOf(c.Caller.Serial)
 		m.ClaimFounding(node, c.Token)

@@ -18,7 +18,7 @@ import (
 // An older release refuses the same command, because it cannot read all of it.
 
 // laterVerbs gives the level of each verb that came after the base level.
-var laterVerbs = map[Verb]release.Level{ExpectIssuer: release.Stamps, UseCoinKey: release.Stamps, Publish: release.Columns}
+var laterVerbs = map[Verb]release.Level{ExpectIssuer: release.Stamps, UseCoinKey: release.Stamps, Publish: release.Columns, Watch: release.Columns}
 
 // Level returns the level that brought the verb in.
 func (v Verb) Level() release.Level { return laterVerbs[v] }

@@ -37,6 +37,7 @@ func (m *Map) ForRestore(epoch uint64, now time.Time, others ...*Map) (*Map, err
 		endpoint.Generation = next.Version
 		next.Nodes[node] = endpoint
 	}
+	next.Backups = nil // the new ledger needs new stores
 	next.Jobs, t.Level = nil, max(t.Level, release.Stamps, release.Oldest)
 	for _, other := range others {
 		t.Level = max(t.Level, other.Topology.Level)

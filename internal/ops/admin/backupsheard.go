@@ -24,7 +24,7 @@ import (
 const (
 	// backupsName is the file in which a replica of the map lists the backups that it has heard from.
 	backupsName    = "backups.json"
-	maxBackups     = 8
+	maxBackups     = clustermap.MaxBackups
 	maxStatusBytes = 4 << 10
 	// sharedAlarmTime is how long the alarm lasts when two backups have been heard to use one credential.
 	sharedAlarmTime = time.Minute
@@ -49,18 +49,19 @@ var ErrOtherStore = errors.New("this backup has had another store in that place"
 // one which has stopped is never taken for one that was never begun. Only the revocation of its last credential ends that,
 // or its going on with another: the same name and the same store make the same backup.
 type backupsHeard struct {
-	port Port
+	port    Port
+	watches bool // as only a replica of the map does
 
 	saving sync.Mutex
 	mu     sync.Mutex
 	all    []*heardBackup
+
+	taken        []clustermap.Backup // the map's list, when it was last taken up
+	takenVersion uint64
 }
 
 type heardBackup struct {
-	Name   string `json:"name"`
-	Serial string `json:"serial"`
-	Store  string `json:"store"`
-	Place  string `json:"place,omitempty"` // where it last had a store that was not empty
+	clustermap.Backup // whose store is empty while it is only awaited
 	// Reissued says that the serial is not the one under which it was first heard or awaited.
 	Reissued bool `json:"reissued,omitempty"`
 	// Program is the one that it last ran, which an upgrade must know though the backup has stopped.
@@ -74,8 +75,8 @@ type heardBackup struct {
 }
 
 func newBackupsHeard(p Port) *backupsHeard {
-	h := &backupsHeard{port: p}
-	if p.Credential.Role != protocol.Map {
+	h := &backupsHeard{port: p, watches: p.Credential.Role == protocol.Map}
+	if !h.watches {
 		return h
 	}
 	text, err := os.ReadFile(h.path())
@@ -87,7 +88,7 @@ func newBackupsHeard(p Port) *backupsHeard {
 	}
 	if errors.Is(err, fs.ErrNotExist) && h.isRefounded() { // What the old replicas had heard is lost, so any backup may have been begun.
 		for _, c := range h.credentials("") {
-			h.all = append(h.all, &heardBackup{Name: c.Name, Serial: c.Serial})
+			h.all = append(h.all, &heardBackup{Backup: clustermap.Backup{Name: c.Name, Serial: c.Serial}})
 		}
 		if err := h.save(new(heardBackup)); err != nil {
 			p.Log.Warn("the list of backups cannot be saved", "error", err)
@@ -112,6 +113,14 @@ func (h *backupsHeard) credentials(after string) []clustermap.Caller {
 	return slices.DeleteFunc(slices.Clone(later), func(c clustermap.Caller) bool {
 		return c.Role != protocol.Backup || !m.Admits(c.Role, c.Name, c.Serial)
 	})
+}
+
+// refresh brings the list up to the node's copy of the map.
+func (h *backupsHeard) refresh() {
+	if h.watches {
+		h.takeUp(h.port.Cluster.Map())
+	}
+	h.dropRevoked()
 }
 
 // dropRevoked forgets each backup whose credential is revoked, unless it has been issued another, under which it is then awaited.
@@ -141,7 +150,7 @@ func (h *backupsHeard) isRefounded() bool {
 func (h *backupsHeard) addTo(report health.Report) health.Report {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.dropRevoked()
+	h.refresh()
 	for _, b := range h.all {
 		troubles := slices.Clip(b.status.Troubles)
 		if time.Now().Before(b.sharedUntil) {
@@ -174,7 +183,7 @@ func (h *backupsHeard) serve(w http.ResponseWriter, r *http.Request) {
 func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBackup, saved bool, _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.dropRevoked()
+	h.refresh()
 	mayHaveBeenHere := func(b *heardBackup) bool {
 		if b.Store == "" { // it is only awaited, so its store may have been anywhere
 			return b.Serial == id.Serial && !b.Reissued
@@ -192,7 +201,7 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 		if i = len(h.all); i >= maxBackups {
 			return nil, false, errors.New("too many backups have been begun: revoke the credentials of those that have ended")
 		}
-		h.all = append(h.all, &heardBackup{Name: id.Name, Serial: id.Serial})
+		h.all = append(h.all, &heardBackup{Backup: clustermap.Backup{Name: id.Name, Serial: id.Serial}})
 	}
 	b := h.all[i]
 	if status.Store != b.status.Store {
