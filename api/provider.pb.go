@@ -1880,7 +1880,10 @@ type Attestation struct {
 	// How often the cluster had been restored from a backup.
 	Restores uint32 `protobuf:"varint,3,opt,name=restores,proto3" json:"restores,omitempty"`
 	// ECDSA's r and s, in 64 bytes.
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// For one of its coordinator's latest thousand orders, the Unix second at which it was confirmed, or else 0.
+	// The signature does not cover this, so believe only what two sites' validators say.
+	SettledAt     int64 `protobuf:"varint,5,opt,name=settled_at,json=settledAt,proto3" json:"settled_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1941,6 +1944,13 @@ func (x *Attestation) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Attestation) GetSettledAt() int64 {
+	if x != nil {
+		return x.SettledAt
+	}
+	return 0
 }
 
 type DirectoryRequest struct {
@@ -2375,12 +2385,14 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x0eProofsResponse\x12)\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x11.kestrel.v1.ProofR\x06proofs\"D\n" +
 	"\x05Proof\x12;\n" +
-	"\fattestations\x18\x01 \x03(\v2\x17.kestrel.v1.AttestationR\fattestations\"}\n" +
+	"\fattestations\x18\x01 \x03(\v2\x17.kestrel.v1.AttestationR\fattestations\"\x9c\x01\n" +
 	"\vAttestation\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\".\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"settled_at\x18\x05 \x01(\x03R\tsettledAt\".\n" +
 	"\x10DirectoryRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\"K\n" +
 	"\x11DirectoryResponse\x12\x1c\n" +

@@ -977,3 +977,5 @@ Three readers who wrote none of these changes judged them.
 | `TestNobodyIsBlamedForOverloadOrForASilentShard` | A further minute beside a silent shard, on a full link. | Stricter. With the mended windows it no longer filled the link, and missed its planted bug. |
 | `TestOnlyALeaderThatGainsOnABacklogMayBeLate`, `TestTheStartOfALoadIsNotTakenForTheUsualOne` | A step from idle now excuses a leader, on purpose, so one case of the first is reversed. The second gave way to `TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest` and `TestAStepFromIdleExcusesNoLaterFault`. `TestALeaderThatBecameThinWhileItWasQuietIsReplaced`, which that rule served, is unchanged. | verdict: awaited |
 | `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none. No wait changed. | verdict: awaited |
+| `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAClockThatIsBehindCallsNoLostPaymentExpired`, `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` | They were expected failures, and now take the step that their cure adds: the licence, a second build, the map's command, or the cluster's word on the time. | Each still asserts that its loss does not happen. The first two are no longer of a trial, which has no licence. verdict: awaited |
+| `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. verdict: awaited |

@@ -22,6 +22,21 @@ The second reader found an option that I had missed, and [it is now built](bugs/
 The licence cures the rest, if it answers a fresh nonce and `offline/` is never copied or put back. The day is a guess at how long carrying bundles takes.
 I first meant to read the date from the credential, but certificates have their authority's dates.
 
+## The licence
+
+2027-01-10. We were then allowed to add a step to released procedures, and built the second option. A founder shows the token of its unpacking, and `kestrel licence` writes that under the ledger and the replica in `offline/`, with a write that fails if the name is taken.
+Only then is the replica told. Three of five must be licensed, so no second founding has enough. One that finds three voters needs none, so a late site needs no second trip to the keys.
+
+| choice | why |
+|---|---|
+| The licence is an operator's call, and is not signed. | Whoever holds five first bundles has the replicas' credentials, and can run any program. The licence guards against a slip, and a signature would add nothing to that. |
+| The replica keeps it only in memory, and the register notes when the replica has run. | A snapshot of a waiting host can show the same token again. A restart before the founding only needs the command again. |
+| `init` and the first `fetch` announce one ledger, and no other is licensed. | The keys of a cluster that an earlier release founded have no register, and must not look unused. It also stops the bundles of a build that was replaced. |
+| A bundle needs a licence unless it says that it is a trial's. | Those of earlier releases say nothing. A trial is a cluster whose `offline/` has all the issuer's keys, so the demo, the lab and most tests take no new step. |
+| The peers' consent and the ages stay. | We had meant to delete them. But a backup of `offline/` from before the licence gives a second one, and then they are all that is left. |
+
+It also gave [the check of a restore's date](bugs/912-restore-with-a-wrong-clock.md#the-cure) its place.
+
 ## Noticing it
 
 Only the last option was built.

@@ -190,11 +190,11 @@ func refundFrom(m *walletapi.Coin) Refund {
 }
 
 func orderMessage(r OrderRecord) *walletapi.OrderRecord {
-	return &walletapi.OrderRecord{Digest: r.Digest.String(), Kind: r.Kind.String(), Amount: r.Amount, Parties: mapAll(r.Parties, money.Owner.String), State: string(r.State), Time: stampOf(r.Time), Payment: idText(r.Payment)}
+	return &walletapi.OrderRecord{Digest: r.Digest.String(), Kind: r.Kind.String(), Amount: r.Amount, Parties: mapAll(r.Parties, money.Owner.String), State: string(r.State), Time: stampOf(r.Time), Exact: r.Exact, Payment: idText(r.Payment)}
 }
 
 func orderFrom(m *walletapi.OrderRecord) OrderRecord {
-	r := OrderRecord{money.Digest(idFrom(m.Digest)), money.Mint, m.Amount, nil, OrderState(m.State), timeFrom(m.Time), idFrom(m.Payment)}
+	r := OrderRecord{money.Digest(idFrom(m.Digest)), money.Mint, m.Amount, nil, OrderState(m.State), timeFrom(m.Time), m.Exact, idFrom(m.Payment)}
 	for r.Kind < money.Succession && r.Kind.String() != m.Kind {
 		r.Kind++
 	}

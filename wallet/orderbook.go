@@ -29,8 +29,9 @@ type OrderRecord struct {
 	// Parties are the payees of a mint, the owners of the coins that are redeemed, or the successor.
 	Parties []money.Owner `json:"parties"`
 	State   OrderState    `json:"state"`
-	// Time is when it settled, to within the admission window, or else when it was prepared.
+	// Time is when it settled, or else when it was prepared. Exact says that the cluster gave it. Otherwise it is right to within the admission window.
 	Time    time.Time `json:"time"`
+	Exact   bool      `json:"exact,omitzero"`
 	Payment money.ID  `json:"payment,omitzero"` // if it has settled
 }
 
@@ -39,6 +40,8 @@ type bookedOrder struct {
 	OrderRecord
 	Open    *orderFile    `json:"open,omitempty"` // unsigned, while the order is open, or a restore of the cluster could open it again
 	Expired expiredCopies `json:"expired,omitzero"`
+	Expiry  int64         `json:"expiry,omitzero"` // of the copy that has settled
+	Date    orderDate     `json:"date,omitzero"`
 
 	cancelled bool
 }
@@ -103,26 +106,33 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 	if err := errors.Join(err, unread); err != nil {
 		return nil, err
 	}
-	records := make([]OrderRecord, len(booked))
+	book := slices.Clone(booked)
 	err = forEach(maxParallel, places(len(booked)), func(i int) error {
-		if records[i] = booked[i].OrderRecord; booked[i].Open == nil {
+		if booked[i].Open == nil {
 			return nil
 		}
 		now, err := w.fateOf(ctx, c, booked[i])
 		if now.State == OrderUnknown && (void[now.Digest] || booked[i].State == OrderVoid) || now.State == OrderOpen && booked[i].cancelled {
 			now.State = OrderVoid
 		}
-		if records[i] = now.OrderRecord; err != nil || now.Open != nil && now.State == booked[i].State {
+		if book[i] = now; err != nil || now.Open != nil && now.State == booked[i].State {
 			return passing(err)
 		}
 		return w.update(func(a account) error {
-			save(a.tx, a.orderKey(records[i].Digest), now)
-			a.noteExpired(records[i].Digest, booked[i].Expired)
+			save(a.tx, a.orderKey(now.Digest), now)
+			a.noteExpired(now.Digest, booked[i].Expired)
 			return nil
 		})
 	})
+	if err == nil {
+		err = w.date(ctx, c, book)
+	}
 	if err != nil {
 		return nil, err
+	}
+	records := make([]OrderRecord, len(book))
+	for i, o := range book {
+		records[i] = o.OrderRecord
 	}
 	slices.SortStableFunc(records, func(a, b OrderRecord) int { return a.Time.Compare(b.Time) })
 	return records, nil
@@ -138,7 +148,10 @@ func (a account) orders(window time.Duration) []bookedOrder {
 		}
 		if decodeRow(row, &s); s.confirmed() && s.decode().Kind != money.Transfer {
 			p := s.decode()
-			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, client.Info{AdmissionWindow: window}))}
+			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, client.Info{AdmissionWindow: window})), Expiry: p.Expiry}
+			if i := slices.IndexFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }); i >= 0 {
+				settled.Date = all[i].Date
+			}
 			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
 		} else if !s.mayHavePaid() && a.isCancelled(s) { // only this wallet could send it, even if a restore has brought its coins back
 			if i := slices.IndexFunc(all, func(o bookedOrder) bool { return o.Digest == s.Ref.Digest }); i >= 0 {
@@ -164,7 +177,7 @@ func (w *Wallet) fateOf(ctx context.Context, c Cluster, booked bookedOrder) (boo
 	switch {
 	case p.Result.Confirmed():
 		at := min(p.Expiry-int64(c.Info().AdmissionWindow/2/time.Second), clusterTime(c.Info()).Unix())
-		r = recordOf(p.Payment, OrderSettled, time.Unix(at, 0))
+		return bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, time.Unix(at, 0)), Expiry: p.Expiry}, err
 	case forgotten(p.Result):
 		r.State = OrderUnknown
 	case p.Result.Final() || superseded:

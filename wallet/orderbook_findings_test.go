@@ -10,18 +10,6 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
-// The cluster does not say when it confirmed an order, and the same copy is sent for a quarter of a window.
-func TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled(t *testing.T) {
-	l, ctx, bank := newLedger(), t.Context(), create(t)
-	order := signed(must(bank.PrepareMint(ctx, l, bank.Address(), 1000, time.Hour)))
-	l.elapsed = 10 * time.Second
-	settled := must(bank.Submit(ctx, l, order)).Saved
-	l.elapsed = time.Hour
-	if booked := must(create(t).Orders(ctx, l, order))[0].Time; booked.Sub(settled).Abs() > 2*time.Second {
-		t.Errorf("it is booked %s after it settled", booked.Sub(settled))
-	}
-}
-
 // A wallet cannot tell an order whose program was killed before it wrote the file from one that a program keeps in its memory.
 func TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid(t *testing.T) {
 	for killed := range 2 {

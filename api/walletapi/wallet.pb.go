@@ -3040,9 +3040,11 @@ type OrderRecord struct {
 	Amount  uint64   `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	Parties []string `protobuf:"bytes,4,rep,name=parties,proto3" json:"parties,omitempty"`
 	// One of open, settled, void and unknown.
-	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time,proto3" json:"time,omitempty"`
-	Payment       string                 `protobuf:"bytes,7,opt,name=payment,proto3" json:"payment,omitempty"`
+	State   string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time,proto3" json:"time,omitempty"`
+	Payment string                 `protobuf:"bytes,7,opt,name=payment,proto3" json:"payment,omitempty"`
+	// The cluster gave the time at which it settled. Otherwise that is right to within the admission window.
+	Exact         bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3124,6 +3126,13 @@ func (x *OrderRecord) GetPayment() string {
 		return x.Payment
 	}
 	return ""
+}
+
+func (x *OrderRecord) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 type ListOrdersRequest struct {
@@ -6058,7 +6067,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05order\x18\x03 \x01(\tR\x05order\"K\n" +
 	"\x13SubmitOrderResponse\x124\n" +
-	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xcb\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\xe1\x01\n" +
 	"\vOrderRecord\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -6066,7 +6075,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aparties\x18\x04 \x03(\tR\aparties\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12.\n" +
 	"\x04time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\apayment\x18\a \x01(\tR\apayment\";\n" +
+	"\apayment\x18\a \x01(\tR\apayment\x12\x14\n" +
+	"\x05exact\x18\b \x01(\bR\x05exact\";\n" +
 	"\x11ListOrdersRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\"L\n" +

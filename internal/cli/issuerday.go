@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,9 +91,11 @@ func reportCommand() *cobra.Command {
 		auditor.role, auditor.credential = protocol.Auditor, *credential
 		var audit *api.Audit
 		var records []wallet.OrderRecord
+		var window time.Duration
 		for try := 0; try == 0 || try < 2 && !agreesWith(audit, records); try++ { // an order may settle between the two questions
 			err := auditor.call(cmd.Context(), func(ctx context.Context, c *client.Client) (err error) {
 				defer showProgress(cmd, "auditing")()
+				window = c.Info().AdmissionWindow
 				audit, err = runAudit(client.WithTwoSites(ctx), c)
 				return err
 			})
@@ -109,11 +112,18 @@ func reportCommand() *cobra.Command {
 		if day.IsZero() {
 			day.Time = time.Now().UTC().Truncate(24 * time.Hour)
 		}
-		return printReport(out, day.Time, records, audit)
+		return printReport(out, day.Time, window, records, audit)
 	})
 }
 
-func printReport(out *printer, day time.Time, records []wallet.OrderRecord, audit *api.Audit) error {
+// nearEdges returns the orders that may have settled on the other side of a day's beginning or end, since the cluster has not dated them.
+func nearEdges(records []wallet.OrderRecord, day time.Time, window time.Duration) []wallet.OrderRecord {
+	return slices.DeleteFunc(slices.Clone(records), func(r wallet.OrderRecord) bool {
+		return r.State != wallet.OrderSettled || r.Exact || min(r.Time.Sub(day).Abs(), r.Time.Sub(day.AddDate(0, 0, 1)).Abs()) > window
+	})
+}
+
+func printReport(out *printer, day time.Time, window time.Duration, records []wallet.OrderRecord, audit *api.Audit) error {
 	before, redeemedBefore, _ := settled(records, time.Time{}, day)
 	minted, redeemed, orders := settled(records, day, day.AddDate(0, 0, 1))
 	allMinted, allRedeemed, _ := settled(records, time.Time{}, time.Time{})
@@ -121,6 +131,11 @@ func printReport(out *printer, day time.Time, records []wallet.OrderRecord, audi
 	closing := new(big.Int).Sub(new(big.Int).Add(opening, minted), redeemed)
 	var table strings.Builder
 	err := bookOfOrders(orders).writeText(&table)
+	doubtful := bookOfOrders(nearEdges(records, day, window))
+	if len(doubtful.rows) > 0 {
+		table.WriteString("\nThe cluster has not said when these settled, so each may be counted on the wrong day:\n")
+		err = errors.Join(err, doubtful.writeText(&table))
+	}
 	verdict := "The orders agree with it."
 	if !agreesWith(audit, records) {
 		verdict = fmt.Sprintf("THE ORDERS DIFFER: they have minted %s and redeemed %s.", allMinted, allRedeemed)
@@ -137,7 +152,7 @@ func printReport(out *printer, day time.Time, records []wallet.OrderRecord, audi
 	}
 	return errors.Join(err, out.print(map[string]any{
 		"day": day, "opening": of(opening), "minted": of(minted), "redeemed": of(redeemed), "closing": of(closing), "orders": bookOfOrders(orders).objects(),
-		"all_minted": of(allMinted), "all_redeemed": of(allRedeemed), "reconciled": err == nil,
+		"all_minted": of(allMinted), "all_redeemed": of(allRedeemed), "reconciled": err == nil, "day_in_doubt": doubtful.objects(),
 		"audit": map[string]any{"number": audit.Number, "balanced": audit.Balanced, "minted": money.JSONAmount(audit.Minted), "redeemed": money.JSONAmount(audit.Redeemed), "unspent_value": money.JSONAmount(audit.UnspentValue)},
 	}, "The supply on %s\n  opening   %s\n  minted    %s\n  redeemed  %s\n  closing   %s\n\n%s\n%s\n%s", day.Format(time.DateOnly), opening, minted, redeemed, closing, &table, describeAudit(audit), verdict))
 }

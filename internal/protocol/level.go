@@ -22,6 +22,7 @@ var laterKinds = [kindCount]struct {
 	kindOrdersInColumns: {release.Columns, KindOrders},
 	kindVotesInBitmaps:  {release.Columns, KindVotes},
 	kindCheckWithHints:  {release.Columns, KindCheck},
+	kindProofsWithTimes: {release.Columns, KindProofs},
 	kindFoldedView:      {release.Columns, KindView},
 	kindLookupWithWay:   {release.Columns, KindLookup},
 	kindCoinsWithReader: {release.Columns, KindCoins},

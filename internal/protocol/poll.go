@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/money"
 )
@@ -45,6 +46,7 @@ type Proofs struct {
 	PollID
 	Restores   uint32
 	Signatures []money.P256Signature // one for each payment, and zero unless the replica has it as confirmed
+	SettledAt  []int64               // likewise, the log time of that, and zero unless it is one of the latest orders
 }
 
 func (*Proofs) Kind() Kind { return KindProofs }
@@ -53,6 +55,9 @@ func (m *Proofs) Code(c *wire.Codec) {
 	wire.Number(c, &m.ID)
 	wire.Number(c, &m.Restores)
 	wire.Slice(c, &m.Signatures, len(money.P256Signature{}), func(s *money.P256Signature, c *wire.Codec) { c.Fixed(s[:]) })
+	if c.Since(release.Columns) {
+		wire.Slice(c, &m.SettledAt, 1, func(at *int64, c *wire.Codec) { wire.Number(c, at) })
+	}
 }
 
 // KeptAuthorities is how many authority coins a coordinator remembers. Orders may be logged a little out of turn.

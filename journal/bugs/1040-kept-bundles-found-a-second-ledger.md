@@ -1,6 +1,6 @@
 # 1040. Four sites' kept bundles found a second ledger
 
-Partly mended. 2027-01-09. K10 and K13 in the list of 1bac1a95, from a review.
+Mended. 2027-01-09. K10 and K13 in the list of 1bac1a95, from a review.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ A replica whose first start comes over a day after `init` or `restore fetch` wai
 
 ## What is left
 
-See [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md), which narrows it further.
+See [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md), which ends it with a licence.
 
 ## Attack
 

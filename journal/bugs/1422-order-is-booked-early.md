@@ -1,6 +1,6 @@
 # 1422. An order is booked before it was sent
 
-Mended in part. 2027-01-09. Listed as K32, by a review of the known issues.
+Mended. 2027-01-09. Listed as K32, by a review of the known issues.
 
 ## How it showed
 
@@ -16,17 +16,21 @@ The wallet books it when it sees it settle. For an order that it did not send, i
 
 ## Tests
 
-`TestNoOrderIsBookedBeforeItWasSent`. `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` shows what is left, and fails.
+`TestNoOrderIsBookedBeforeItWasSent`.
 
 ## Cost
 
 None.
 
-## What the next level must carry
+## The cure
 
-Nothing is built. A home must keep the log time of the Decide that confirms an order, beside the order, in its checkpoint and digest, and for as long as the outcome. Transfers need none, so sealed outcomes keep their size.
-The answer about an order then has that time, as a new field that two sites must agree on, and the wallet books by it even if it saw the order settle, so that all wallets give one report.
-A restore takes the time from the log, and gives an order that it redoes on a claim none. For those, and for orders from before the level, the wallet keeps today's rule, and `report` should name the ones whose window spans midnight.
+2027-01-10. From level 3 a home keeps the log time of the Decide that confirms an order. Its replicas give that beside their signatures in `Proofs`, which already finds the home and has a price.
+The client takes a time that two replicas give, through two sites' validators. The wallet books by it even if it saw the order settle, and saves it.
+
+A home keeps only its last 1,024 times, and not one for as long as each outcome: the list is in every checkpoint's head and digest, so it needs a bound. An order that a restore redoes has none.
+`report` names each order with no such time that is within a window of its day's beginning or end, so no day is silently wrong.
+
+The tests are `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled`, `TestTheClusterSaysWhenAnOrderSettled` and `TestAReportNamesTheOrdersWhoseDayIsInDoubt`.
 
 ## Attack
 

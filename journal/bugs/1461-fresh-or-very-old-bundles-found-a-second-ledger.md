@@ -1,6 +1,6 @@
 # 1461. Four fresh bundles of `init`, or five old ones, found a second ledger
 
-Partly mended. 2027-01-09. What [1040](1040-kept-bundles-found-a-second-ledger.md) left of K10 and K13. A second reader named the first cure.
+Mended. 2027-01-09. What [1040](1040-kept-bundles-found-a-second-ledger.md) left of K10 and K13. A second reader named the first cure.
 
 ## How it showed
 
@@ -22,24 +22,18 @@ A bundle of `init` always needs all four peers, or three that vote. One that is 
 
 A new cluster waits for its fifth site. An installation that takes over 30 days must begin again. That length is a guess at the slowest one.
 
-## What is left
+## What that left
 
-Five bundles within 30 days, five of an earlier release, which have no date, and four of a restore within a day (`TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`).
-In each case the hosts have the bytes, the messages and a possible time of a first start, which we promise will work. Only a licence from `offline/` would differ, and the manual's released steps have none.
+Five bundles within 30 days, five of an earlier release, which have no date, and four of a restore within a day. In each case the hosts have the bytes, the messages and a possible time of a first start.
 
-## The licence, which is not built
+## The cure
 
-It needs no level, since a founder's token and its peers' records are outside the log. It adds a step to every installation and restore, so every test that starts a cluster from bundles must take it too.
+2027-01-10. A founder now also needs [a licence](../founding-once.md#the-licence), which `offline/` gives once.
+The tests are `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAReplicaWithNoLicenceOnlyJoinsThreeThatVote`, and those of `ops/licence`.
+By hand, 25 real processes were licensed in half a second, and then all installed again from kept directories. Every replica was refused, and the status named the cause.
 
-1. A first bundle's founding file says that it needs a licence. An earlier release takes that text for another cluster's, and refuses to start.
-2. The replica draws its token as it does now, from a new file's random text and identity. Its admin port shows the token's hash while it waits.
-3. `kestrel licence`, run where `offline/` is, reads the hashes. For each replica it writes `licences/LEDGER/NODE` there with a write that fails if the name is taken, as a restore's register does, and for a restore in the store too.
-   Only if that file then has this hash does it sign the ledger, the node and the hash with the authority's key, and hand that over. It may be killed and run again. For a desk with no network, requests and licences are also files.
-4. A replica is founded with a licence and three peers' consent, or with no licence beside three that vote. A second unpacking has another token, so it can only join a ledger that runs.
-
-That replaces both ages of a bundle, `written.txt`, and the wait for a fifth site. A host that is installed again before the first start has used its licence up: it joins empty, and if three have, the operator runs `init` again, or builds with `--from-build`.
-Bundles of earlier releases do not ask for one. A new program should demand it of them too, or they keep today's hole for good. A snapshot of a host that waits with its licence still founds again if the token's file keeps its identity, and so does any bundle beside a second copy of `offline/`.
+A trial needs no licence, and an `offline/` that has gone back gives another. The ages of bundles still guard both.
 
 ## Attack
 
-A second reader's report: "Read in part, and not run. No flaw was seen."
+A second reader's report: "Read in part, and not run. No flaw was seen." Nobody has attacked the licence yet.

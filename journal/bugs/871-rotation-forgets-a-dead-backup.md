@@ -1,6 +1,6 @@
 # 871. A rotation, or a new founding of the map, ends the alarm for a dead backup
 
-Mended in part. 2027-01-09. It was in 1bac1a95.
+Mended from level 3. 2027-01-09. It was in 1bac1a95.
 
 ## How it showed
 
@@ -27,16 +27,12 @@ One lead stays open: after a new founding, a live backup ends the wait for a dea
 
 A later tester found that the new credential was refused an empty store too, once the lost one had been revoked. Only the serial that was awaited is now refused, which the same test covers.
 
-## What the next level must carry
+## The cure
 
-Nothing is built. The map must list each backup that has begun a store: its credential's name and serial, the hash of its place, and the store's identity.
+2027-01-10. From level 3 the map lists each backup that has a store. Its leader logs the list whenever that differs from what it has heard, and every replica awaits each entry that is new in the map.
+So the rules for rotations and revocations stay in one place, and serve the lower levels too. `refound-map` copies the list, and a restore empties it.
 
-- A new command in the map's log adds one. A backup waits for it to commit before it writes the identity, which replaces asking three replicas. One that carries on an older store sends it too.
-- Only the operator's revocation removes one. A rotation passes it to the next serial, and `refound-map` copies the list from the map that it starts from. A restore empties it, since it needs new stores.
-- The status awaits each entry by its store's identity, so a live backup never speaks for a dead one of the same name. How far each is behind stays out of the log.
+We had planned for the backup to log itself, and wait for the commit. That needs a second set of those rules, and would not list a backup that died before the upgrade.
+The price is that a backup is unlisted for its first second, in which five disks would have to be lost.
 
-The replicas' own files of backups can go once the level is finalised, after their entries have been proposed.
-
-## The expected failure
-
-`TestADeadBackupIsStillMissedByAReplicaWithANewDisk`.
+The tests are `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestTheMapListsEachBackupUntilItsCredentialIsRevoked` and `TestALiveBackupDoesNotSpeakForADeadOneOfItsNameAfterANewFoundingOfTheMap`. Nobody has attacked it yet.

@@ -1,6 +1,6 @@
 # 912. A restore believes its machine's clock
 
-Partly mended. 2027-01-09. K8 in the list of 1bac1a95.
+Mended, except in a trial. 2027-01-09. K8 in the list of 1bac1a95.
 
 ## How it showed
 
@@ -19,22 +19,24 @@ The test is `TestAClockThatIsBehindCostsABuildNoClaim`. Taking the claim's time 
 
 A provider's false claim holds the build up until its file is replaced or taken away.
 
-## What is left
+## What that left
 
-If too few other clocks [contradict it](1462-build-does-not-use-all-its-evidence.md):
-A clock that is ahead is [outvoted by the new hosts](1720-restored-time-is-ahead.md). One that is behind goes unnoticed if nobody claims a later payment, and those are then called expired, and not lost.
+A clock that is ahead is [outvoted by the new hosts](1720-restored-time-is-ahead.md). One that was behind went unnoticed if nobody claimed a later payment, and too few other clocks [contradicted it](1462-build-does-not-use-all-its-evidence.md).
 
-## What the next level must carry
+## The cure
 
-Nothing is built. The lost span must end where the new cluster's own clocks say, and not where the build's did.
+2027-01-10. The hosts cannot tell a build whose clock was behind from one that was slow to be installed. The build's machine can, once it hears them: it knows by its uptime how long ago the build was, even if its clock has been set since.
+So [the licence](../founding-once.md#the-licence) takes that age from the middle one of the sites' clocks, and is refused if the build's date is over a minute earlier. After a reboot there is no age.
+In both cases the operator may say when the old cluster had stopped, and the date must not be before that. Otherwise a build from that build has a second lost span, which covers the rest. A build that lost nothing is not checked.
 
-- The first checkpoint of a restored coordinator marks its span as open. An open span has every expiry from its start on, and the group admits nothing while it has one.
-- A new kind of entry closes it, once three sites have given their time. It sets both log time and the span's end to the later of the build's figure, and that time plus the old lead plus a window. Groups may differ, since each payment has one home.
-- Each coordinator answers from its own span. `Restore.Lost` in the map and the published keys takes the latest end, which needs a change of the map's log, and wallets must read it again at `recheck`.
-- The opening then waits a window from the first start, and no longer from the build. That lengthens a restore, unless the entry keeps the build's figure when three sites' clocks have not passed it by more than the time since the fetch.
+| option | why not |
+|---|---|
+| An open span, which an entry closes by the new cluster's clocks, at level 3. This was our plan. | Every restore would wait a window from its first start, and not from its build. It would not help a cluster below level 3. |
+| The same, with no wait. | The new cluster's own payments that expire early on would be called lost. |
 
-A restore of a cluster below that level keeps today's rule, or it could not be rolled back.
+The tests are `TestAClockThatIsBehindCallsNoLostPaymentExpired` and `TestABuildWhoseClockWasBehindGetsNoLicence`. A trial has no licence, and so no such check.
 
 ## Attack
 
 On real processes, a clock before the backup's end and one between that and a claim were both refused. With the clock right, the payment survived.
+Nobody has attacked the cure yet.

@@ -361,7 +361,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [868](868-bases-share-a-damaged-volume.md) | Later bases share a damaged volume | mended |
 | [869](869-drained-shard-may-lack-its-end.md) | The plan doubts the end of a drained shard's log | mended |
 | [870](870-backup-stalls-on-long-round-trips.md) | A backup stalls over long round trips | mended, but for [1721](1721-interrupted-base-never-ends.md) |
-| [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended in part |
+| [871](871-rotation-forgets-a-dead-backup.md) | A rotation, or a new founding of the map, ends the alarm for a dead backup | mended |
 | [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended |
 | [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended in part |
 | [880](880-replacing-the-authority-takes-the-map-back.md) | Replacing the authority takes the map back to an old version | mended |
@@ -384,7 +384,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [909](909-new-disk-after-a-restore.md) | After a restore, a replica on a new disk never joins | mended |
 | [910](910-fetch-beside-a-coin-keys-bundle.md) | A restore's bundles are mixed with those of a coin key, and condemned | mended |
 | [911](911-slow-anchors-raise-no-alert.md) | A slow device for anchors is in no metric | mended |
-| [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | partly mended |
+| [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | mended |
 | [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended |
 | [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
 | [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for reads without the cluster |
@@ -403,7 +403,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1013](1013-one-owner-uses-the-ration.md) | One customer can use up its provider's allowance of extra outputs | mended for a customer with one address, as each owner of the service has |
 | [1014](1014-wallet-refuses-to-open.md) | A wallet refuses to open after some accidents, and its files never shrink | mended in part |
 | [1015](1015-one-page-loses-change.md) | One lost page of a store loses a payment's change | mended |
-| [1040](1040-kept-bundles-found-a-second-ledger.md) | Four sites' kept bundles found a second ledger | partly mended |
+| [1040](1040-kept-bundles-found-a-second-ledger.md) | Four sites' kept bundles found a second ledger | mended |
 | [1041](1041-client-acts-on-a-ledger-that-went-back.md) | A client acts on a ledger that lacks a payment which it saw confirmed | partly mended |
 | [1042](1042-full-store-cannot-be-pruned.md) | A full store cannot be pruned | mended |
 | [1043](1043-anchors-command-records-nothing.md) | `kestrel anchors` and `kestrel archive` report success and record nothing | mended |
@@ -481,7 +481,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1389](1389-limits-of-the-providers-protocol.md) | Three limits of the provider's protocol | open |
 | [1420](1420-fresh-wallet-needs-every-coordinator.md) | A wallet that has just been opened needs every coordinator | mended |
 | [1421](1421-service-waits-for-marks.md) | The service's payments take over two seconds at its start, or as two sites vanish | mended in part |
-| [1422](1422-order-is-booked-early.md) | An order is booked before it was sent | mended in part |
+| [1422](1422-order-is-booked-early.md) | An order is booked before it was sent | mended |
 | [1423](1423-reclaim-never-ends.md) | A reclaim never finds an old capture under a rate limit | mended |
 | [1424](1424-commands-exit-with-one.md) | `receive` and `pay-list` say that nothing happened, when only their output failed | mended |
 | [1425](1425-kill-test-depends-on-speed.md) | The test of killed wallets depends on the machine's speed | mended |
@@ -495,7 +495,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended |
 | [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended in part |
 | [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended in part |
-| [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | partly mended |
+| [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | mended |
 | [1462](1462-build-does-not-use-all-its-evidence.md) | A restore passes over evidence of a lost succession, a wrong clock or a short file | partly mended |
 | [1463](1463-status-overstates-spare-sites.md) | The status counts on shared machines, removed files and ways that lose jumbo packets | partly mended |
 | [1464](1464-fork-hides-a-revocation.md) | A node on one side of a fork admits whom the other has revoked | mended in part |

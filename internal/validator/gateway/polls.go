@@ -140,7 +140,11 @@ func attest(proofs []*api.Proof, from protocol.Node, answer protocol.Polled) boo
 		for i, signature := range m.Signatures {
 			if signature != (money.P256Signature{}) {
 				a := money.Attestation{Coordinator: from.Group, Site: uint8(from.Site), Restores: m.Restores, Signature: signature}
-				proofs[i].Attestations = append(proofs[i].Attestations, api.NewAttestation(a))
+				word := api.NewAttestation(a)
+				if len(m.SettledAt) == len(proofs) {
+					word.SettledAt = m.SettledAt[i]
+				}
+				proofs[i].Attestations = append(proofs[i].Attestations, word)
 			}
 		}
 	}
