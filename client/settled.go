@@ -20,7 +20,7 @@ func (c *Client) SettledAt(ctx context.Context, refs ...money.Ref) (times []time
 		for _, ref := range chunk {
 			request.Refs = append(request.Refs, api.NewRef(ref))
 		}
-		seconds, err := askTwo(ctx, c, len(chunk), requestOverheadBytes+len(chunk)*len(money.Digest{}), func(ctx context.Context, v validator) (seconds []int64, _ error) {
+		seconds, err := askTwo(ctx, c, len(chunk), requestOverheadBytes+len(chunk)*len(money.Digest{}), func(ctx context.Context, v validator) (seconds []any, _ error) {
 			response, err := v.provider.Proofs(ctx, connect.NewRequest(request))
 			if err != nil {
 				return nil, err
@@ -33,9 +33,9 @@ func (c *Client) SettledAt(ctx context.Context, refs ...money.Ref) (times []time
 		if err != nil {
 			return nil, err
 		}
-		for _, unix := range seconds {
+		for _, said := range seconds {
 			var at time.Time
-			if unix != 0 {
+			if unix, isAgreed := said.(int64); isAgreed && unix != 0 {
 				at = time.Unix(unix, 0)
 			}
 			times = append(times, at)
