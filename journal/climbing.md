@@ -1,0 +1,37 @@
+# Climbing to the large size
+
+2027-01-10. Current. It follows [lots and columns on separate machines](lots-on-machines.md).
+
+## The first question
+
+One machine of 32 cores carries about 350,000 payments a second, and holds a tenth of the coins. So it cannot say what limits a cluster with spread leaders, shards of 400 million coins, and dozens of validators.
+On 40 machines, which is two fifths of the large size: do 400,000 a second hold among 3.2 billion coins, through `robbed-some` and `two-sites`, and what gives way first above that? How long do a start, the status and an audit take?
+
+### Forty machines: e5397d0c
+
+Forty servers and ten generators had eight cores each, with AVX-512 IFMA, on the `reference` network with large packets. Each site had eight validators, four checkers, five coordinators and eight shards of 400 million coins.
+The workload was `retail` from one provider, and clients gave up after 15 s. The hosts took 25 of the servers' 320 cores, and at every moment about half of some machine. It is one run. No answer was wrong, and the audit of 3.2 billion coins balanced, in 28 s.
+
+| seconds | what happened | settled a second | p50; p99, ms | longest wait, s |
+|---|---|---|---|---|
+| 0 to 140 | 400,000 a second, with the next three rows | all | 282; 694 | |
+| 0 to 30 | the step from idle, and no fault | all | about 265; each second's 340 to 930 | 1.05 |
+| 30 to 55 | `robbed-some`, with 9 elections | all | | 1.09 |
+| 65 to 85 | `two-sites`; the last shard was back 32 s after its site | all | | **2.14,** for 392 payments |
+| 140 to 155 | 550,000 a second | all | 275; 1,152 | 1.79 |
+| 155 to 170 | 750,000 a second | all | 302; 698 | 1.12 |
+
+**The rate is no longer the limit.** 1952eb96 settled at most 830,000 a second on a hundred machines, with a median of 4.8 s. We had expected 750,000 to overload these forty, and so did not find their limit.
+The median machine was idle for 70% of the run, computed for 10%, and spent 11% in the kernel.
+
+- **The typical payment** took 283 ms, where the limit is 92. Of the mean, 31 ms went to the validator's batch, 8 to the stamp, 18 to starting, 147 to the shards' votes, about 50 to the coordinator and back, and 45 to the client and the second site's word.
+  With gathered leaders that last part is 22.
+- **The slowest 1%** came in the seconds in which some group changed its leader. There were 26 elections, and ten only returned a group to its preferred site.
+- **In `two-sites`** six groups had leaders after 0.53 to 0.66 s. One shard's first candidate was not granted its pre-votes, and that group took 0.94 s. Every coordinator waits for the last shard.
+- **At 550,000** the host took half of one coordinator's leader. Its loop was full, yet it did not hand over, and after 3 s it fell silent.
+- **Shards are now the dearest role.** Profiles at 750,000 a second give them 31 µs a payment, validators 18, coordinators 14 and checkers 7. Most of a shard's time is misses of the cache and the TLB, in a table of 15 GB.
+- A cold start took from 20 to over 45 s, and the status 1.5 to 2.9 s. It was right each time. Writing the coins took 79 to 195 s, on 1.4 cores of each host.
+
+## The second question
+
+On the brief's fifteen machines, with 1,500-byte packets, `phones` collapsed and an overload brought 19 elections. One machine showed neither. Look-ups have now left the shards' logs, and load should end no term. Do both hold there?
