@@ -107,3 +107,22 @@ func TestABlackHoleJudgesEachPacketOfATrainAndNoneComesEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstyNetworkLosesItsShareInRuns(t *testing.T) {
+	const packets = 2_000_000
+	var b burst
+	lost, runs, now := 0, 0, time.Now()
+	for i, before := 0, false; i < packets; i++ {
+		loses := Bursty.loses(&b, now)
+		if loses {
+			lost++
+		}
+		if loses && !before {
+			runs++
+		}
+		before = loses
+	}
+	if share, length := float64(lost)/packets, float64(lost)/float64(runs); share < 0.007 || share > 0.013 || length < 6 || length > 10 {
+		t.Errorf("it lost %.4f of the packets, in runs of %.1f", share, length)
+	}
+}
