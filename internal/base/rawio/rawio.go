@@ -1,4 +1,4 @@
-// Package rawio reads and writes TCP connections without telling Go's scheduler.
+// Package rawio reads and writes sockets without telling Go's scheduler.
 //
 // Go's sockets never block in the kernel, but the scheduler treats each call as if it might,
 // and wakes its monitor thread to watch. For a node that sleeps between frames, waking that
@@ -8,7 +8,14 @@ package rawio
 import (
 	"io"
 	"net"
+	"syscall"
 )
+
+// A conn is a socket of the system's.
+type conn interface {
+	io.ReadWriter
+	syscall.Conn
+}
 
 // Of returns what to read and write in place of c. Deadlines, Close and errors are as for c.
 func Of(c net.Conn) io.ReadWriter {

@@ -14,7 +14,7 @@ import (
 
 type socket struct{ raw syscall.RawConn }
 
-func of(c *net.TCPConn) io.ReadWriter {
+func of(c conn) io.ReadWriter {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return c

@@ -2,9 +2,6 @@
 
 package rawio
 
-import (
-	"io"
-	"net"
-)
+import "io"
 
-func of(c *net.TCPConn) io.ReadWriter { return c }
+func of(c conn) io.ReadWriter { return c }
