@@ -19,8 +19,12 @@ import (
 // package datagram while that has room, and to its stripes otherwise. The receiver puts pieces in order whichever way they came.
 // Datagrams go between the same addresses as the link's first stripe, under a secret from its TLS session.
 
-// maxSparePieceBytes is the largest piece in a block. One that is returned then fits in the window of a stripe that has never been used.
-const maxSparePieceBytes = 12 << 10
+const (
+	// maxSparePieceBytes is the largest piece in a block. One that is returned then fits in the window of a stripe that has never been used.
+	maxSparePieceBytes = 12 << 10
+	// A path whose packets hold over hugePacketBytes keeps to TCP. Few frames lose a packet there, and datagrams would take ten times as many.
+	hugePacketBytes = 16 << 10
+)
 
 func secretOf(c *conn) (secret datagram.Secret, err error) {
 	state := c.ConnectionState()
@@ -47,7 +51,8 @@ func (l *link) openOutlet(first *conn) *outlet {
 	t := l.transport
 	local, isTCP := first.LocalAddr().(*net.TCPAddr)
 	secret, err := secretOf(first)
-	if !lanes[l.lane].datagrams || !isTCP || err != nil || t.gauge(first.socket.Conn).packetBytes < minWriteBytes {
+	packetBytes := t.gauge(first.socket.Conn).packetBytes
+	if !lanes[l.lane].datagrams || !isTCP || err != nil || packetBytes < minWriteBytes || packetBytes > hugePacketBytes {
 		return nil
 	}
 	socket, err := net.DialUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone}, net.UDPAddrFromAddrPort(first.RemoteAddr().(*net.TCPAddr).AddrPort()))
