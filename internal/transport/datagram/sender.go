@@ -124,10 +124,12 @@ func (s *Sender) Hear(now time.Time, message []byte) {
 	if !ok || r.newest > s.packets.last || sent > r.newest || lost > sent {
 		return
 	}
+	if s.clear { // otherwise the losses are those of an outage, or have been heeded
+		s.notePackets(now, int(sent), int(lost))
+	}
 	if i := slices.IndexFunc(s.flights, func(f flight) bool { return f.from <= r.newest && r.newest < f.to }); i >= 0 {
 		s.noteRoundTrip(now, now.Sub(s.flights[i].at))
 	}
-	s.notePackets(now, int(sent), int(lost))
 	s.heard, s.unanswered = r, 0
 
 	settled, flying := 0, s.flyingBytes
