@@ -16,16 +16,17 @@ var laterKinds = [kindCount]struct {
 	KindAuthorities:  {level: release.Stamps},
 	KindRoom:         {level: release.Guards},
 
-	KindAdvance:         {level: release.Columns},
-	KindAdvanced:        {level: release.Columns},
-	KindChunkWithTurns:  {level: release.Columns, revises: KindChunk},
-	kindOrdersInColumns: {release.Columns, KindOrders},
-	kindVotesInBitmaps:  {release.Columns, KindVotes},
-	kindCheckWithHints:  {release.Columns, KindCheck},
-	kindProofsWithTimes: {release.Columns, KindProofs},
-	kindFoldedView:      {release.Columns, KindView},
-	kindLookupWithWay:   {release.Columns, KindLookup},
-	kindCoinsWithReader: {release.Columns, KindCoins},
+	KindAdvance:           {level: release.Columns},
+	KindAdvanced:          {level: release.Columns},
+	KindChunkWithTurns:    {level: release.Columns, revises: KindChunk},
+	kindOrdersInColumns:   {release.Columns, KindOrders},
+	kindVotesInBitmaps:    {release.Columns, KindVotes},
+	kindCheckWithHints:    {release.Columns, KindCheck},
+	kindProofsWithTimes:   {release.Columns, KindProofs},
+	kindFoldedView:        {release.Columns, KindView},
+	kindLookupWithWay:     {release.Columns, KindLookup},
+	kindCoinsWithReader:   {release.Columns, KindCoins},
+	kindTestimonyWithTerm: {release.Columns, KindTestimony},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

@@ -48,6 +48,9 @@ func (b *batch) freshSum() guard.Sum {
 	return guard.Shallow(&b.Batch).And(guard.Deep(&b.votes)).And(guard.Items(b.Ends)).And(guard.Sum(b.number))
 }
 
+// sumHashes is for an undo, which holds hashes again after the set has ceased to check them.
+func (b *batch) sumHashes() guard.Sum { return guard.Items(b.Inputs).And(guard.Items(b.Outputs)) }
+
 func (b *batch) intact() bool { return b.sum == b.freshSum() }
 
 func (q *lookup) seal() { q.sum = guard.Deep(&q.search) }

@@ -37,3 +37,12 @@ func (h hosted) Apply(entry []byte) {
 	h.Machine.Apply(entry)
 	h.server.waits.applied(began, h.server.env.Now())
 }
+
+func (h hostedUndoer) ApplyAhead(entry []byte, term uint64) bool {
+	began := h.server.env.Now()
+	applied := h.Undoer.ApplyAhead(entry, term)
+	if applied {
+		h.server.waits.applied(began, h.server.env.Now())
+	}
+	return applied
+}
