@@ -83,9 +83,10 @@ func (r *Replica) commitAhead(at storage.Position) (e aheadEntry, applied bool) 
 
 // undo takes the machine back to the committed log.
 func (r *Replica) undo(message string) {
-	if a := &r.ahead; len(a.entries) > 0 {
+	a := &r.ahead
+	if slices.ContainsFunc(a.entries, func(e aheadEntry) bool { return e.kind == consensus.Command }) {
 		r.cfg.Log.Debug(message)
 		a.machine.Undo()
-		a.entries = a.entries[:0]
 	}
+	a.entries = a.entries[:0]
 }

@@ -42,7 +42,7 @@ type swap struct{ removed, added []protocol.Hash }
 // ApplyAhead implements [statemachine.Undoer].
 func (s *Shard) ApplyAhead(encoded []byte, term uint64) bool {
 	var e entry
-	if !s.record.MayGoAhead() || witness.Decode(encoded, e.code) != nil || !s.canUndo(&e) {
+	if s.leader != nil || witness.Decode(encoded, e.code) != nil || !s.canUndo(&e) {
 		return false
 	}
 	s.ahead = append(s.ahead, s.snapshot())

@@ -154,7 +154,7 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range rareFaults {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
+	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, replacedEntries.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {

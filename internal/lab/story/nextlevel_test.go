@@ -16,29 +16,6 @@ import (
 
 // Package nextlevel runs these stories inside a release that has two levels.
 
-// showLevel gives some nodes a map with a level.
-func (r *cluster) showLevel(level release.Level, nodes ...protocol.Node) {
-	topology := layout.Topology()
-	topology.Level = level
-	for _, node := range nodes {
-		host := r.Host(node)
-		host.Do(func() { host.Process().(interface{ SetTopology(*protocol.Topology) }).SetTopology(&topology) })
-	}
-	r.World.Run(time.Millisecond)
-}
-
-// payRound spends every coin once, and keeps the new ones.
-func (r *cluster) payRound() {
-	r.Helper()
-	for i := 1; i < len(r.coins); i++ {
-		out := r.coin(100)
-		if answer := r.pay(coins{r.coins[i]}, coins{out}); answer != protocol.Confirmed {
-			r.Fatalf("at %v a payment got the answer %d", r.Now(), answer)
-		}
-		r.coins[i] = out
-	}
-}
-
 // restartFromACheckpoint leaves the node with a map of the base level.
 func (r *cluster) restartFromACheckpoint(node protocol.Node) {
 	host := r.Host(node)
@@ -49,18 +26,6 @@ func (r *cluster) restartFromACheckpoint(node protocol.Node) {
 		r.Fatal(err)
 	}
 }
-
-func (r *cluster) wantGroupsAt(level release.Level) {
-	r.Helper()
-	r.World.Run(30 * time.Second)
-	for _, node := range layout.Nodes(protocol.Coordinator, protocol.Shard) {
-		if report := r.member(node).Report(); report.LogLevel != level || report.Replica.Diverged || !report.Ready || report.RefusedEntries > 0 {
-			r.Errorf("%s is at level %d, want %d: %+v", node, report.LogLevel, level, report.Replica)
-		}
-	}
-}
-
-var everyNode = layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard)
 
 // Trap A1. The nodes see the rise at different moments, and the replicas replay the switch from different checkpoints.
 func TestNextLevelIsReachedInAnyOrderWithNoDifference(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // logWaits times a replica's entries. Those that a leader proposes are applied in that order, or else its term ends.
@@ -38,9 +39,10 @@ func (h hosted) Apply(entry []byte) {
 	h.server.waits.applied(began, h.server.env.Now())
 }
 
+// ApplyAhead declines until the node may send a testimony that names its term.
 func (h hostedUndoer) ApplyAhead(entry []byte, term uint64) bool {
 	began := h.server.env.Now()
-	applied := h.Undoer.ApplyAhead(entry, term)
+	applied := h.server.env.Level() >= release.Columns && h.Undoer.ApplyAhead(entry, term)
 	if applied {
 		h.server.waits.applied(began, h.server.env.Now())
 	}

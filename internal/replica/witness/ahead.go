@@ -1,9 +1,6 @@
 package witness
 
-import (
-	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/release"
-)
+import "kestrel.example/kestrel/internal/protocol"
 
 // A follower may testify on an entry that it has saved, before it knows that the entry is committed. The leader
 // compares only at entries that it has applied, and so acts on nothing that is not committed.
@@ -11,12 +8,7 @@ import (
 // A later term may put another entry in that place. So such a testimony names the entry's term, and only that term's
 // leader may hear it. A leader replaces none of its own entries, so those two mean the same entries by the same count.
 
-// MayGoAhead reports whether this is a follower whose testimonies can name a term.
-func (r *Record) MayGoAhead() bool {
-	return r.leader == nil && min(r.Level(), r.allowed.Get()) >= release.Columns
-}
-
-// AppliedAhead is [Record.Applied] for an entry that is not known to be committed. It must be of the group's level, and not be refused.
+// AppliedAhead is [Record.Applied] for an entry that a follower does not know to be committed. It must be of the group's level, and not be refused.
 func (r *Record) AppliedAhead(request Request, term uint64) { r.end(request, term) }
 
 // A Snapshot is all of a record that such entries change.

@@ -1,0 +1,26 @@
+//go:build long || tooling
+
+package sim
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/fault"
+	"kestrel.example/kestrel/internal/protocol/release"
+)
+
+// Most seeds reach both kinds of undo, so this stops after two or three.
+func TestEntriesThatWereAppliedAheadAreReplaced(t *testing.T) {
+	const wanted, mostSeeds = 2, 30
+	replaced, saved := 0, 0
+	for seed := uint64(0); min(replaced, saved) < wanted; seed++ {
+		if seed == mostSeeds {
+			t.Fatalf("entries were replaced in %d seeds, and undone for a checkpoint in %d", replaced, saved)
+		}
+		result := Run(seed, Options{Level: release.Newest, With: []fault.Kind{replacedEntries.kind}})
+		if len(result.Violations) > 0 {
+			t.Fatalf("seed %d: %v", seed, result.Violations)
+		}
+		replaced, saved = replaced+min(result.Paths[replacedPath], 1), saved+min(result.Paths[undoneToSavePath], 1)
+	}
+}
