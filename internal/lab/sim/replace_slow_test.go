@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/release"
 )
 
-// Most seeds reach both kinds of undo, so this stops after two or three.
+// About half of all seeds reach both kinds of undo, so this stops after a few.
 func TestEntriesThatWereAppliedAheadAreReplaced(t *testing.T) {
 	const wanted, mostSeeds = 2, 30
 	replaced, saved := 0, 0
