@@ -15,6 +15,7 @@ import (
 //   - So the ranges, the turns, the level and the audit's number are always the committed ones.
 //   - So is the view. Nothing goes ahead until its cut is settled, and from then on every swap is left out of it, as is the undoing of one.
 //   - A report counts the coins of the committed state, and no checkpoint is taken of another.
+//   - The names of look-ups (reading.go) are not undone. A reading counts only beside the word of that term's leader, which shows the commit.
 
 // A snapshot is the shard as it was before an entry that is ahead. It shares the batches' hashes, which never change.
 type snapshot struct {
