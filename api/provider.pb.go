@@ -1114,7 +1114,12 @@ type SubmitStreamRequest struct {
 	Hints []byte `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
 	// Asks for few heartbeats, until a message comes without this. On a quiet stream, a message
 	// without this, or with no payments or refs, gets a response at once.
-	Quiet         bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Quiet bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// Looks up coins, for less than a call of Coins costs. They are packed as in CoinsRequest. They take no numbers, and
+	// the message must have no payments or refs. Send none until a response has had takes_coins.
+	Coins []byte `protobuf:"bytes,10,opt,name=coins,proto3" json:"coins,omitempty"`
+	// Any number, which comes back with the coins' states.
+	LookUp        uint64 `protobuf:"varint,11,opt,name=look_up,json=lookUp,proto3" json:"look_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1196,74 @@ func (x *SubmitStreamRequest) GetQuiet() bool {
 	return false
 }
 
+func (x *SubmitStreamRequest) GetCoins() []byte {
+	if x != nil {
+		return x.Coins
+	}
+	return nil
+}
+
+func (x *SubmitStreamRequest) GetLookUp() uint64 {
+	if x != nil {
+		return x.LookUp
+	}
+	return 0
+}
+
+// LookUp answers one of a stream's messages that had coins.
+type LookUp struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	LookUp uint64                 `protobuf:"varint,1,opt,name=look_up,json=lookUp,proto3" json:"look_up,omitempty"`
+	// One for each coin, in order.
+	States        []CoinState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUp) Reset() {
+	*x = LookUp{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUp) ProtoMessage() {}
+
+func (x *LookUp) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUp.ProtoReflect.Descriptor instead.
+func (*LookUp) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LookUp) GetLookUp() uint64 {
+	if x != nil {
+		return x.LookUp
+	}
+	return 0
+}
+
+func (x *LookUp) GetStates() []CoinState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
 type SubmitStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1214,14 +1287,18 @@ type SubmitStreamResponse struct {
 	// As in InfoResponse, or 0 if Info has more to say. A quiet stream gets a response as soon as it changes. Until it does, nobody need call Info.
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// As in InfoResponse.
-	ServerTime    int64 `protobuf:"varint,10,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
+	ServerTime int64 `protobuf:"varint,10,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
+	// The validator takes coins.
+	TakesCoins bool `protobuf:"varint,11,opt,name=takes_coins,json=takesCoins,proto3" json:"takes_coins,omitempty"`
+	// Those that have been answered, in any order.
+	LookUps       []*LookUp `protobuf:"bytes,12,rep,name=look_ups,json=lookUps,proto3" json:"look_ups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1310,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1323,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitStreamResponse) GetNumbers() []uint64 {
@@ -1319,6 +1396,20 @@ func (x *SubmitStreamResponse) GetServerTime() int64 {
 	return 0
 }
 
+func (x *SubmitStreamResponse) GetTakesCoins() bool {
+	if x != nil {
+		return x.TakesCoins
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetLookUps() []*LookUp {
+	if x != nil {
+		return x.LookUps
+	}
+	return nil
+}
+
 // Ref names a payment. The server derives the id from it.
 type Ref struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1332,7 +1423,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1435,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1448,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ref) GetExpiry() int64 {
@@ -1385,7 +1476,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1488,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1501,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomesRequest) GetRefs() []*Ref {
@@ -1441,7 +1532,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1544,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1557,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutcomesResponse) GetOutcomes() []*Outcome {
@@ -1500,7 +1591,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1603,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1616,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetAnswer() Answer {
@@ -1560,7 +1651,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1663,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1676,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Coin) GetPayment() string {
@@ -1641,7 +1732,7 @@ type CoinsRequest struct {
 
 func (x *CoinsRequest) Reset() {
 	*x = CoinsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1744,7 @@ func (x *CoinsRequest) String() string {
 func (*CoinsRequest) ProtoMessage() {}
 
 func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1757,7 @@ func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsRequest.ProtoReflect.Descriptor instead.
 func (*CoinsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoinsRequest) GetCoins() []*Coin {
@@ -1695,7 +1786,7 @@ type CoinsResponse struct {
 
 func (x *CoinsResponse) Reset() {
 	*x = CoinsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1798,7 @@ func (x *CoinsResponse) String() string {
 func (*CoinsResponse) ProtoMessage() {}
 
 func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1811,7 @@ func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsResponse.ProtoReflect.Descriptor instead.
 func (*CoinsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CoinsResponse) GetStates() []CoinState {
@@ -1746,7 +1837,7 @@ type ProofsRequest struct {
 
 func (x *ProofsRequest) Reset() {
 	*x = ProofsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1849,7 @@ func (x *ProofsRequest) String() string {
 func (*ProofsRequest) ProtoMessage() {}
 
 func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1862,7 @@ func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsRequest.ProtoReflect.Descriptor instead.
 func (*ProofsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofsRequest) GetRefs() []*Ref {
@@ -1791,7 +1882,7 @@ type ProofsResponse struct {
 
 func (x *ProofsResponse) Reset() {
 	*x = ProofsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1894,7 @@ func (x *ProofsResponse) String() string {
 func (*ProofsResponse) ProtoMessage() {}
 
 func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1907,7 @@ func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofsResponse.ProtoReflect.Descriptor instead.
 func (*ProofsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProofsResponse) GetProofs() []*Proof {
@@ -1836,7 +1927,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1939,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1952,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proof) GetAttestations() []*Attestation {
@@ -1890,7 +1981,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1993,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2006,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Attestation) GetCoordinator() uint32 {
@@ -1963,7 +2054,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2066,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[23]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2079,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryRequest) GetProvider() string {
@@ -2011,7 +2102,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2114,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[24]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2127,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryResponse) GetAddresses() []string {
@@ -2063,7 +2154,7 @@ type AdvanceRequest struct {
 
 func (x *AdvanceRequest) Reset() {
 	*x = AdvanceRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2166,7 @@ func (x *AdvanceRequest) String() string {
 func (*AdvanceRequest) ProtoMessage() {}
 
 func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[25]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2179,7 @@ func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdvanceRequest) GetAdvance() []byte {
@@ -2111,7 +2202,7 @@ type AdvanceResponse struct {
 
 func (x *AdvanceResponse) Reset() {
 	*x = AdvanceResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2214,7 @@ func (x *AdvanceResponse) String() string {
 func (*AdvanceResponse) ProtoMessage() {}
 
 func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[26]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2227,7 @@ func (x *AdvanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdvanceResponse) GetVerdict() TurnVerdict {
@@ -2177,7 +2268,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2280,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[27]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2293,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LineageRequest) GetKnownSuccessions() uint32 {
@@ -2222,7 +2313,7 @@ type LineageResponse struct {
 
 func (x *LineageResponse) Reset() {
 	*x = LineageResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2325,7 @@ func (x *LineageResponse) String() string {
 func (*LineageResponse) ProtoMessage() {}
 
 func (x *LineageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[28]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2338,7 @@ func (x *LineageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
 func (*LineageResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LineageResponse) GetLineage() string {
@@ -2326,14 +2417,20 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x04refs\x18\x03 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\x12\x14\n" +
 	"\x05hints\x18\x04 \x01(\fR\x05hints\"E\n" +
 	"\x12SubmitManyResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\xa2\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"\xd1\x01\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
 	"\x04refs\x18\x04 \x01(\fR\x04refs\x12\x14\n" +
 	"\x05hints\x18\x05 \x01(\fR\x05hints\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\bR\x05quiet\"\xd7\x02\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x14\n" +
+	"\x05coins\x18\n" +
+	" \x01(\fR\x05coins\x12\x17\n" +
+	"\alook_up\x18\v \x01(\x04R\x06lookUp\"P\n" +
+	"\x06LookUp\x12\x17\n" +
+	"\alook_up\x18\x01 \x01(\x04R\x06lookUp\x12-\n" +
+	"\x06states\x18\x02 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\"\xa7\x03\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
@@ -2349,7 +2446,10 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"mapVersion\x12\x1f\n" +
 	"\vserver_time\x18\n" +
 	" \x01(\x03R\n" +
-	"serverTime\"5\n" +
+	"serverTime\x12\x1f\n" +
+	"\vtakes_coins\x18\v \x01(\bR\n" +
+	"takesCoins\x12-\n" +
+	"\blook_ups\x18\f \x03(\v2\x12.kestrel.v1.LookUpR\alookUps\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"W\n" +
@@ -2483,7 +2583,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -2500,24 +2600,25 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*SubmitManyRequest)(nil),    // 12: kestrel.v1.SubmitManyRequest
 	(*SubmitManyResponse)(nil),   // 13: kestrel.v1.SubmitManyResponse
 	(*SubmitStreamRequest)(nil),  // 14: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 15: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 16: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 17: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 18: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 19: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 20: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 21: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 22: kestrel.v1.CoinsResponse
-	(*ProofsRequest)(nil),        // 23: kestrel.v1.ProofsRequest
-	(*ProofsResponse)(nil),       // 24: kestrel.v1.ProofsResponse
-	(*Proof)(nil),                // 25: kestrel.v1.Proof
-	(*Attestation)(nil),          // 26: kestrel.v1.Attestation
-	(*DirectoryRequest)(nil),     // 27: kestrel.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),    // 28: kestrel.v1.DirectoryResponse
-	(*AdvanceRequest)(nil),       // 29: kestrel.v1.AdvanceRequest
-	(*AdvanceResponse)(nil),      // 30: kestrel.v1.AdvanceResponse
-	(*LineageRequest)(nil),       // 31: kestrel.v1.LineageRequest
-	(*LineageResponse)(nil),      // 32: kestrel.v1.LineageResponse
+	(*LookUp)(nil),               // 15: kestrel.v1.LookUp
+	(*SubmitStreamResponse)(nil), // 16: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 17: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 18: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 19: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 20: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 21: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 22: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 23: kestrel.v1.CoinsResponse
+	(*ProofsRequest)(nil),        // 24: kestrel.v1.ProofsRequest
+	(*ProofsResponse)(nil),       // 25: kestrel.v1.ProofsResponse
+	(*Proof)(nil),                // 26: kestrel.v1.Proof
+	(*Attestation)(nil),          // 27: kestrel.v1.Attestation
+	(*DirectoryRequest)(nil),     // 28: kestrel.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),    // 29: kestrel.v1.DirectoryResponse
+	(*AdvanceRequest)(nil),       // 30: kestrel.v1.AdvanceRequest
+	(*AdvanceResponse)(nil),      // 31: kestrel.v1.AdvanceResponse
+	(*LineageRequest)(nil),       // 32: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 33: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	9,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -2526,45 +2627,47 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	7,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
 	0,  // 4: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
 	1,  // 5: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
-	16, // 6: kestrel.v1.SubmitManyRequest.refs:type_name -> kestrel.v1.Ref
-	19, // 7: kestrel.v1.SubmitManyResponse.outcomes:type_name -> kestrel.v1.Outcome
-	1,  // 8: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	16, // 9: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	19, // 10: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	1,  // 11: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
-	0,  // 12: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 13: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	20, // 14: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 15: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	16, // 16: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
-	25, // 17: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
-	26, // 18: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
-	3,  // 19: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
-	4,  // 20: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	10, // 21: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	12, // 22: kestrel.v1.ProviderService.SubmitMany:input_type -> kestrel.v1.SubmitManyRequest
-	14, // 23: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	17, // 24: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	21, // 25: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	23, // 26: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	27, // 27: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
-	31, // 28: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
-	29, // 29: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
-	5,  // 30: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	11, // 31: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	13, // 32: kestrel.v1.ProviderService.SubmitMany:output_type -> kestrel.v1.SubmitManyResponse
-	15, // 33: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	18, // 34: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	22, // 35: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	24, // 36: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	28, // 37: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
-	32, // 38: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
-	30, // 39: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 6: kestrel.v1.SubmitManyRequest.refs:type_name -> kestrel.v1.Ref
+	20, // 7: kestrel.v1.SubmitManyResponse.outcomes:type_name -> kestrel.v1.Outcome
+	2,  // 8: kestrel.v1.LookUp.states:type_name -> kestrel.v1.CoinState
+	1,  // 9: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
+	15, // 10: kestrel.v1.SubmitStreamResponse.look_ups:type_name -> kestrel.v1.LookUp
+	17, // 11: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	20, // 12: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	1,  // 13: kestrel.v1.OutcomesResponse.reasons:type_name -> kestrel.v1.Reason
+	0,  // 14: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 15: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	21, // 16: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 17: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	17, // 18: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	26, // 19: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	27, // 20: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 21: kestrel.v1.AdvanceResponse.verdict:type_name -> kestrel.v1.TurnVerdict
+	4,  // 22: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	10, // 23: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	12, // 24: kestrel.v1.ProviderService.SubmitMany:input_type -> kestrel.v1.SubmitManyRequest
+	14, // 25: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	18, // 26: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	22, // 27: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	24, // 28: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	28, // 29: kestrel.v1.ProviderService.Directory:input_type -> kestrel.v1.DirectoryRequest
+	32, // 30: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	30, // 31: kestrel.v1.ProviderService.Advance:input_type -> kestrel.v1.AdvanceRequest
+	5,  // 32: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	11, // 33: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	13, // 34: kestrel.v1.ProviderService.SubmitMany:output_type -> kestrel.v1.SubmitManyResponse
+	16, // 35: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	19, // 36: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	23, // 37: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	25, // 38: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	29, // 39: kestrel.v1.ProviderService.Directory:output_type -> kestrel.v1.DirectoryResponse
+	33, // 40: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	31, // 41: kestrel.v1.ProviderService.Advance:output_type -> kestrel.v1.AdvanceResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -2572,14 +2675,14 @@ func file_kestrel_v1_provider_proto_init() {
 	if File_kestrel_v1_provider_proto != nil {
 		return
 	}
-	file_kestrel_v1_provider_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kestrel_v1_provider_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

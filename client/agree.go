@@ -25,10 +25,16 @@ type notingGiver struct{ http.RoundTripper }
 // RoundTrip implements [http.RoundTripper].
 func (n notingGiver) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := n.RoundTripper.RoundTrip(request)
-	if giver, wanted := request.Context().Value(giverKey{}).(*string); wanted && err == nil {
-		*giver = siteOf(response.TLS.PeerCertificates[0])
+	if err == nil && request.Context().Value(giverKey{}) != nil {
+		noteGiver(request.Context(), siteOf(response.TLS.PeerCertificates[0]))
 	}
 	return response, err
+}
+
+func noteGiver(ctx context.Context, site string) {
+	if giver, wanted := ctx.Value(giverKey{}).(*string); wanted {
+		*giver = site
+	}
 }
 
 // agreement puts questions to two sites.

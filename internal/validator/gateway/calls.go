@@ -141,6 +141,15 @@ func (a *answers[T]) put(i int, answer T) {
 	}
 }
 
+// all may be called once the last has come.
+func (a *answers[T]) all() []T {
+	list := make([]T, len(a.list))
+	for i := range list {
+		list[i] = a.list[i].Get()
+	}
+	return list
+}
+
 // await admits a request and waits for all of its answers.
 func await[T comparable](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
 	call := callOf(ctx)
@@ -150,11 +159,7 @@ func await[T comparable](ctx context.Context, g *Gateway, r request, a *answers[
 	}
 	select {
 	case <-a.done:
-		list := make([]T, len(a.list))
-		for i := range list {
-			list[i] = a.list[i].Get()
-		}
-		return list, nil
+		return a.all(), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -6,11 +6,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/lab/memnet"
@@ -52,6 +55,7 @@ type fiveSites struct {
 	*rig
 	client                Payer
 	config                client.Config
+	gateways              []*Gateway
 	cores                 map[protocol.Node]*distantCore
 	lost                  map[protocol.Node]*atomic.Bool // its packets vanish
 	conns, writes, copies atomic.Int64
@@ -79,7 +83,7 @@ func withFiveSites(t *testing.T, test func(*testing.T, *fiveSites)) {
 				Cluster: c, Self: node, Credential: must(c.NodeCredential(node)), Keys: must(c.CoinKeys(node)),
 				Core: s.cores[node], Replicas: eagerReplicas{}, Log: slog.New(slog.DiscardHandler),
 			})
-			s.rig = &rig{TB: t, Gateway: g, cluster: c, core: ledger}
+			s.rig, s.gateways = &rig{TB: t, Gateway: g, cluster: c, core: ledger}, append(s.gateways, g)
 			serving.Go(func() { g.Serve(t.Context(), l) })
 		}
 		config, dial := c.ClientConfig(must(c.Credential(protocol.Provider, "")), 0), memnet.Dialer(t)
@@ -201,7 +205,39 @@ func TestAQuietClientSendsLessWhileItsPaymentsAreLate(t *testing.T) {
 		if s.pay(payments, every); s.writes.Load() > calm || s.copies.Load() > 2*payments+payments/10 {
 			t.Errorf("late payments take %d packets, prompt ones %d, and both %d copies", s.writes.Load(), calm, s.copies.Load())
 		}
-		t.Log(calm, s.writes.Load(), s.copies.Load())
+	})
+}
+
+func TestAFewCoinsAreLookedUpOnTheStreamsOfTwoSites(t *testing.T) {
+	withFiveSites(t, func(t *testing.T, s *fiveSites) {
+		p, never := s.payment(), s.payment()
+		goClient := s.client.(*client.Client)
+		must(goClient.Submit(t.Context(), p.Encode()))
+		look := func(when string, within time.Duration) {
+			began := time.Now()
+			got, err := goClient.Coins(t.Context(), never.Coin(never.ID(), 0), p.Coin(p.ID(), 0))
+			if !slices.Equal(got, []api.CoinState{api.CoinState_COIN_STATE_ABSENT, api.CoinState_COIN_STATE_UNSPENT}) || time.Since(began) > within {
+				t.Errorf("%s the states are %v after %v: %v", when, got, time.Since(began), err)
+			}
+		}
+		look("in calm", settleTime)
+		for _, g := range s.gateways {
+			g.callers.mu.Lock()
+			for _, a := range g.callers.accounts {
+				if _, called := a.handlers.Load(apiconnect.ProviderServiceCoinsProcedure); called {
+					t.Errorf("%v has had a call", g.config.Self)
+				}
+			}
+			g.callers.mu.Unlock()
+		}
+		s.loseSites(true, 0, 1)
+		look("without two sites", sender.SilentAfter+settleTime)
+		s.loseSites(true, 2, 3)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if got, err := goClient.Coins(ctx, p.Coin(p.ID(), 0)); err == nil {
+			t.Errorf("one site's word gives %v", got)
+		}
 	})
 }
 

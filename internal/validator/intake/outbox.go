@@ -53,6 +53,9 @@ func NewOutbox() *Outbox { return &Outbox{ready: make(chan struct{}, 1)} }
 // Ready holds a token once there is news that should not wait for the next heartbeat.
 func (o *Outbox) Ready() <-chan struct{} { return o.ready }
 
+// Wake says that there is such news elsewhere.
+func (o *Outbox) Wake() { signal(o.ready) }
+
 // Put adds the answer to the payment with a number.
 func (o *Outbox) Put(number uint64, reason api.Reason) {
 	o.mu.Lock()
