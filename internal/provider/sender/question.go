@@ -24,8 +24,9 @@ type question struct {
 	lastAsked *Validator
 	tries     int // that are left
 	queued    bool
-	told      api.Result    // the latest answer that no retry would improve
+	told      api.Result    // the latest useful answer that no retry would improve
 	sentAt    time.Duration // when it last left
+	changedAt time.Duration // when a copy last left or was answered, which outdates an earlier question's "undecided"
 	neededAt  time.Duration // since when the payment has waited for this alone, or Never
 }
 
@@ -60,7 +61,7 @@ type questions struct {
 func (d *Sender) askBeside(p *Payment) {
 	crowded := p.backlog != nil && d.now < d.window.fullUntil
 	if q := p.question; q != nil && len(p.heard) == 0 && !crowded && d.questions.refused <= d.budget.offered/4 {
-		if q.tries = questionTries; !q.isBeyond(p.stream.site) {
+		if q.tries, q.changedAt = questionTries, d.now; !q.isBeyond(p.stream.site) {
 			d.askAgain(p)
 		}
 	}
@@ -74,7 +75,7 @@ func (d *Sender) awaitQuestion(p *Payment) bool {
 	} else if q.told.Site != "" && q.told.Site != first.Site { // they differ
 		return false
 	}
-	p.stream, q.neededAt, q.tries = nil, d.now, questionTries
+	p.stream, q.neededAt, q.changedAt, q.tries = nil, d.now, d.now, questionTries
 	if q.isBeyond(first.Site) {
 		d.questions.awaited.add(d.now, d.questionPatience(), p)
 	} else {
@@ -107,7 +108,10 @@ func (d *Sender) questionAnswered(s *Stream, number uint64, p *Payment, result a
 	case !result.WorthRetrying():
 		s.record.noteBehind(d.now, d.now-min(q.neededAt, d.now))
 		d.noteDispute(p, result, true)
-		if q.told = result; p.heard.bearOut(result) && !p.finished {
+		if q.told.Site == "" || result.Site != p.firstSite() { // which has the copy, and so cannot bear out its answer
+			q.told = result
+		}
+		if p.heard.bearOut(result) && !p.finished {
 			if p.observe != nil {
 				p.observe(result)
 			}
@@ -121,7 +125,7 @@ func (d *Sender) questionAnswered(s *Stream, number uint64, p *Payment, result a
 	if !s.asks(p, number) {
 		return
 	}
-	if !result.WorthRetrying() || result.Reason == api.Reason_REASON_UNDECIDED && (q.neededAt == Never || q.neededAt <= q.sentAt) {
+	if !result.WorthRetrying() || result.Reason == api.Reason_REASON_UNDECIDED && q.sentAt >= q.changedAt {
 		q.tries = 0 // another question would hear the same
 	}
 	d.askAgain(p)

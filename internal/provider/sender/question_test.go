@@ -141,3 +141,18 @@ func TestTwoSitesCallAPaymentInvalidWithoutWaitingForItsQuestion(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// A payment has moved to a site that had its question, so another was asked.
+func TestAQuestionsAnswerIsKeptThoughTheSiteWithTheCopyAnswersOneLater(t *testing.T) {
+	m := newAskingModel()
+	m.pay(ordinary, Never)
+	p, asked, other := m.fresh.peek(), m.sites[1], m.sites[2]
+	p.stream, p.number = asked.Stream, asked.noteSent(m.clock, p)
+	for _, answer := range []struct {
+		at     *modelSite
+		number uint64
+	}{{other, other.noteAsked(m.clock, p)}, {asked, asked.noteAsked(m.clock, p)}, {asked, p.number}} {
+		m.Handle(m.clock, Event{From: answer.at.Stream, Response: &api.SubmitStreamResponse{Numbers: []uint64{answer.number}, Reasons: []api.Reason{settled}}})
+	}
+	m.expectWithin(t, ordinary, 0)
+}
