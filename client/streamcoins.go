@@ -30,6 +30,14 @@ func newStreamLookUps(giver string, ended <-chan struct{}) *streamLookUps {
 	return &streamLookUps{giver: giver, messages: make(chan *api.SubmitStreamRequest), ended: ended, waiting: map[uint64]chan []api.CoinState{}}
 }
 
+// lookUps returns those of the validator's first stream, or nil if none can take any.
+func (v validator) lookUps() *streamLookUps {
+	if v.links == nil {
+		return nil
+	}
+	return v.links.lookUps.Load()
+}
+
 // ask is as a call of Coins through a [notingGiver].
 func (s *streamLookUps) ask(ctx context.Context, packed []byte) ([]api.CoinState, error) {
 	answer := make(chan []api.CoinState, 1)

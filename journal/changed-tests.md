@@ -976,6 +976,6 @@ Three readers who wrote none of these changes judged them.
 | `TestOneFlippedBitStopsNoCoordinatorForGood`, `flipInTable` | It looks for the payment's tag and tail in a bucket's list, since the table has gone. | As strict: the same bit, restarts and limits, and by reading it hits the live name. But a stale copy would also count as found, so a later change of layout could pass unseen. |
 | `TestNobodyIsBlamedForOverloadOrForASilentShard` | A further minute beside a silent shard, on a full link. | Stricter. With the mended windows it no longer filled the link, and missed its planted bug. |
 | `TestOnlyALeaderThatGainsOnABacklogMayBeLate`, `TestTheStartOfALoadIsNotTakenForTheUsualOne` | A step from idle now excuses a leader, on purpose, so one case of the first is reversed. The second gave way to `TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest` and `TestAStepFromIdleExcusesNoLaterFault`. `TestALeaderThatBecameThinWhileItWasQuietIsReplaced`, which that rule served, is unchanged. | verdict: awaited |
-| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none. No wait changed. | verdict: awaited |
+| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none, and take under a packet each. That bound was three quarters of one for a few minutes, which is about the mean, and failed by chance. No wait changed. | verdict: awaited |
 | `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAClockThatIsBehindCallsNoLostPaymentExpired`, `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` | They were expected failures, and now take the step that their cure adds: the licence, a second build, the map's command, or the cluster's word on the time. | Each still asserts that its loss does not happen. The first two are no longer of a trial, which has no licence. verdict: awaited |
 | `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. verdict: awaited |

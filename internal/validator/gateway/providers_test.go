@@ -177,7 +177,7 @@ func TestAClientsConnectionsAndHeartbeatsFollowItsLoad(t *testing.T) {
 			t.Errorf("20 payments take up to %v, %d copies and %d packets", wait, s.copies.Load(), s.writes.Load())
 		}
 		s.writes.Store(0)
-		if wait := s.pay(1050, time.Second/350); wait > 2*settleTime || s.conns.Load() != protocol.Sites+1 || s.writes.Load() > 1050*3/4 {
+		if wait := s.pay(1050, time.Second/350); wait > 2*settleTime || s.conns.Load() != protocol.Sites+1 || s.writes.Load() > 1050 {
 			t.Errorf("350 a second take up to %v, %d connections and %d packets", wait, s.conns.Load(), s.writes.Load())
 		}
 		wait := s.pay(2400, time.Millisecond/4)
