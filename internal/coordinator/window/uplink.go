@@ -24,11 +24,13 @@ type uplink struct {
 type proof struct {
 	uplink
 	queuedFor, provenUntil time.Duration
+	short                  bool // the latest heartbeat took no longer than an idle trip, so there is not even a queue so old that it passes for the way
 }
 
 func (p *proof) watch(now, elapsed, late time.Duration, c Conditions) {
 	c.FollowerTrip = cmp.Or(c.QuickestTrip, c.FollowerTrip)
 	p.uplink.watch(now, elapsed, late, c)
+	p.short = !p.queued && c.FollowerTrip-2*p.late <= c.IdleTrip+fullQueue
 	if p.queuedFor += min(elapsed, timing.Tick); !p.queued {
 		p.queuedFor = 0
 	} else if p.queuedFor > fullMemory/2 {
