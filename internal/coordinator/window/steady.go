@@ -14,26 +14,32 @@ import (
 // A group that has lately carried more than that has had its due, and any queue that it has built must drain. A new leader has carried nothing.
 const (
 	// The group may carry steadyGain times what is expected, and make up for lost time at catchUpGain times that load.
-	steadyGain, catchUpGain = 1.2, 1.5
+	steadyGain, catchUpGain = 1.2, 1.3
 	// A path is overdue once a flight has taken slowestTrip longer than in an idle log.
 	slowestTrip = timing.Failover / 2
 	// These are the times in which what is presumed grows or shrinks by a factor of e.
-	growsIn, disprovedIn, forgottenIn = rateMemory, rateMemory / 4, 4 * rateMemory
+	leapsIn, growsIn, disprovedIn, forgottenIn = 3 * timing.Tick, rateMemory, rateMemory / 4, 4 * rateMemory
+	// idlePart of the rating is presumed of a group that is nearly idle. All of it would flood a link that has thinned before a heartbeat could show that.
+	idlePart = 1.0 / 3
 )
 
-// presume renews how much of its rating the group is expected to carry, beyond what it has shown. One that is nearly idle has shown nothing, and presumes it all.
-// A backlog beside a clear link raises it, and a queue on the link lowers it. One that is younger than a round trip may be a late heartbeat.
+// presume renews how much of its rating the group is expected to carry, beyond what it has shown.
+// A backlog beside a clear link raises it, quickly if the group was idle, and a queue on the link lowers it. One that is younger than a round trip may be a late heartbeat.
 func (q *Queue[T]) presume(now time.Duration) {
 	passed, rated := float64(now-q.takenAt), float64(q.config.RatedPerSecond)-q.shortfall.discount
 	switch {
 	case q.proof.queuedFor > timing.RoundTrip || q.linkMayBeTheLimit():
 		q.presumed *= math.Exp(-passed / float64(disprovedIn))
 	case q.holding:
+		pace := growsIn
+		if q.isNearlyIdle(q.before) {
+			pace = leapsIn
+		}
 		if q.proof.short {
-			q.presumed = min(max(q.presumed, q.usual)*math.Exp(min(passed, float64(timing.Tick))/float64(growsIn)), rated)
+			q.presumed = min(max(q.presumed, q.usual)*math.Exp(min(passed, float64(timing.Tick))/float64(pace)), rated)
 		}
 	case q.isNearlyIdle(q.usual):
-		q.presumed = rated
+		q.presumed = max(q.presumed, rated*idlePart)
 	default:
 		q.presumed *= math.Exp(-passed / float64(forgottenIn))
 	}
