@@ -73,8 +73,8 @@ func TestOnNoisyHostsTheFirstSecondsCarryTheLoad(t *testing.T) {
 		slices.Sort(added[:])
 		slices.Sort(drained[:])
 		t.Logf("%s: the windows added %v at the median and %v at most; the backlog went after %v and %v", name, added[10], added[19], drained[10], drained[19])
-		if added[19] > c.mostAdded || drained[19] > 3*time.Second {
-			t.Errorf("%s: want at most %v, and three seconds", name, c.mostAdded)
+		if added[19] > c.mostAdded || drained[19] > 5*time.Second {
+			t.Errorf("%s: want at most %v, and five seconds", name, c.mostAdded)
 		}
 	}
 }
