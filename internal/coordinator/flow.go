@@ -21,6 +21,7 @@ type (
 	queue         = window.Queue[*request]
 	queuedPayment = window.Payment[*request]
 	flight        = window.Flight
+	pathSet       = window.Paths
 )
 
 func newQueue(c *common) *queue {
@@ -126,6 +127,12 @@ func (in *intake) refuseStalled() (retries []*request) {
 		return true
 	})
 	return retries
+}
+
+func (in *intake) watchQueue() { in.overflowing = in.queue.Overflowing(in.now) }
+
+func (in *intake) touchesOverflowing(swap *protocol.Swap) bool {
+	return in.overflowing != 0 && pathsOf(&in.links.locator.Owners, swap)&in.overflowing != 0
 }
 
 // chargeWindows counts a new batch as in flight through the log, and to each of its shards.

@@ -64,3 +64,13 @@ func (q *Queue[T]) steadyRoom(now time.Duration) int {
 func (p *path) overdue(a aims, now time.Duration) bool {
 	return p.flights > 0 && now-p.oldestAt > a.idle+slowestTrip
 }
+
+// mostFlying keeps a slow shard, once it is no longer overdue, from being sent its backlog at the pace of the whole group.
+// Large payments touch more shards than usual ones, so it also goes by the part of the load that the path has had.
+func (q *Queue[T]) mostFlying(at int) int {
+	part := min(max(q.partOn(1), q.paths[at].launched/max(q.paths[0].launched, 1)), 1)
+	if at == 0 {
+		part = 1
+	}
+	return int(steadyGain * part * max(q.usual, q.presumed) * (q.conditions.IdleTrip + slowestTrip).Seconds())
+}
