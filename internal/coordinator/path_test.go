@@ -259,3 +259,22 @@ func (p *path) vote(shard uint16, m *protocol.Orders) *protocol.Votes {
 	}
 	return votes
 }
+
+// BenchmarkTakeOver times a successor from its first moment until its inquiries are ready to leave, with 60,000 payments in doubt.
+func BenchmarkTakeOver(b *testing.B) {
+	p := newPath(b, 2, 10)
+	p.send(6000)
+	for i := 0; i < 4*pathDelay && p.follower.ledger.admitted.Len() < 60_000; i++ {
+		p.round()
+	}
+	if n := p.follower.ledger.admitted.Len(); n != 60_000 {
+		b.Fatalf("%d payments are in doubt", n)
+	}
+	for term := uint64(2); b.Loop(); term++ {
+		p.follower.Lead(term)
+		if len(p.follower.Step(p.clock()).Send) == 0 {
+			b.Fatal("no inquiry left")
+		}
+		p.follower.Follow()
+	}
+}

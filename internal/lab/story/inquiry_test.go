@@ -245,3 +245,32 @@ func TestCopyWithAnUnsignedOrderIsRefused(t *testing.T) {
 	a.strand(decoy).expectRefused(unsigned)
 	s.expectCoins(in)
 }
+
+// The payment's validator was lost with the leader, so its copy comes through another, and late.
+func TestACopyOfAPaymentThatASuccessorHasConfirmedWaitsForNoEntry(t *testing.T) {
+	for name, between := range map[string]func(*leader){
+		"before its Decide": func(*leader) {},
+		"after its Decide":  func(b *leader) { b.step(); b.commit() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			in, spent := s.coinAt(left), s.coinAt(left)
+			a := s.open(in)
+			p, doomed := a.payment(coins{in}, coins{s.coinAt(right)}), a.payment(coins{spent}, coins{s.coinAt(right)})
+			a.submit(p, doomed)
+			a.commit()
+			a.tell(left, right)
+			b := a.successor()
+			b.commit()
+			b.talk(left, right)
+			between(b)
+
+			b.submit(p, doomed)
+			b.step()
+			s.expect(p, protocol.Confirmed)
+			s.expect(doomed)
+			s.settle(b)
+			s.expect(doomed, protocol.InputAbsent)
+		})
+	}
+}
