@@ -33,6 +33,7 @@ func (c *Coordinator) askProofs(from protocol.Node, m *protocol.ProofAsk) {
 	for _, asked := range m.Refs {
 		id := asked.ID(c.Issuer.Network)
 		ref := protocol.Ref{Tag: c.Issuer.Tag(id), Tail: c.Issuer.Tail(id), Expiry: asked.Expiry}
+		ask.reply.SettledAt = append(ask.reply.SettledAt, c.ledger.orderTimes.of(ref))
 		if ask.ids, ask.confirmed = append(ask.ids, id), append(ask.confirmed, c.ledger.findConfirmed(ref)); c.ledger.outcomes.InVolume(ref) {
 			q = &c.volumeProofs
 		}
