@@ -14,7 +14,7 @@ A follower applies an entry *ahead* once it has saved and acknowledged it. The l
 |---|---|---|
 | A testimony on an entry that is ahead names the entry's term, and only that term's leader hears it. | `witness/ahead.go`, `server.go` | `testimony-names-no-term`, `testimony-of-another-term-counts` |
 | If another position is committed in its place, all that is ahead is undone first. | `replica/ahead.go` | `entry-passes-for-its-replacement` |
-| All is undone before a checkpoint. A digest that is taken ahead is kept back until its check is committed. | `replica/ahead.go` | `state-is-saved` |
+| No checkpoint is taken while anything is ahead. A digest that is taken ahead is kept back until its check is committed. | `replica/ahead.go` | `state-is-saved` |
 | Moves, turns, audits' markers, a rise of the level and refused entries wait for their commit. | `shard/ahead.go` | `of-a-move`, `of-a-turn`, `of-a-marker` |
 | A view is the same ahead as not. Nothing goes ahead until its cut is settled, and an undo is left out of it like any swap. | `shard/ahead.go` | `of-an-unsettled-cut`, `undo-spoils-the-view` |
 | An undo that leaves another digest of the set, or meets a changed hash, condemns the replica. | `shard/ahead.go` | `undo-trusts-its-hashes` |
@@ -31,7 +31,8 @@ Without the term, two followers' late testimonies on a replaced entry could outv
 | Log an inverse for every change. | Each new rule would need its inverse, on the hot path. Reasoned, not built. |
 | **Copy the small state before each entry, and list the swaps.** | Taken. The list points into the entry, and has one item for a run of shares. An undo frees every hash, reverses the swaps, and holds hashes again by the code that opens a checkpoint. |
 
-- **A checkpoint undoes, and does not wait.** Under load a follower is always ahead, so waiting would need a pause, and a rule for when no commit comes. Undoing needs neither, and runs the undo in nearly every simulated seed.
+- **For a checkpoint, a follower stops going ahead,** and undoes only if the commits take over a round trip. The other followers testify meanwhile. At first it always undid, which is simpler, and the figures below are of that.
+  But an undo searches again for every hash in flight, which we estimate at 50 ms every three seconds for a shard of 400 million coins.
 - **Nothing is undone at a change of term,** only when an entry is replaced. So a new leader has usually applied its backlog already.
 - **A follower goes past a check of digests.** There is one each second, and the entries behind it would else wait as before, which is enough to set the slowest 1%.
 

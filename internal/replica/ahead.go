@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/statemachine"
@@ -13,7 +14,7 @@ import (
 //
 //   - The entries that are ahead followed the last applied one in our log, with no gap.
 //   - Each is dropped from the list when the same position is committed. If another is committed in its place, all are undone first.
-//   - All are undone before a checkpoint is taken. A digest that is taken ahead is told to nobody until its check is committed.
+//   - No checkpoint is taken while any is ahead. A digest that is taken ahead is told to nobody until its check is committed.
 //   - Raft and the peers know nothing of this. To them an entry is applied only once it is committed.
 
 // maxAhead bounds the entries that are ahead. Any more wait for commits, as they do for a machine that cannot undo.
@@ -21,9 +22,10 @@ const maxAhead = 64
 
 // ahead is what has been applied beyond the committed log.
 type ahead struct {
-	machine  statemachine.Undoer // nil if there is none, or it cannot undo
-	entries  []aheadEntry
-	declined storage.Position // the last entry that had to wait for its commit
+	machine   statemachine.Undoer // nil if there is none, or it cannot undo
+	entries   []aheadEntry
+	declined  storage.Position // the last entry that had to wait for its commit
+	restUntil time.Duration    // no entry goes ahead before this, so that a checkpoint can be taken
 }
 
 type aheadEntry struct {
@@ -35,7 +37,7 @@ type aheadEntry struct {
 // nextAhead returns the entry that may now be applied ahead, if there is one.
 func (r *Replica) nextAhead() (next consensus.Saved, found bool) {
 	a, last := &r.ahead, r.raft.Applied()
-	if a.machine == nil || len(a.entries) >= maxAhead || r.raft.CanApply() {
+	if a.machine == nil || len(a.entries) >= maxAhead || r.table.Now < a.restUntil || r.raft.CanApply() {
 		return next, false
 	}
 	if n := len(a.entries); n > 0 {
@@ -79,6 +81,20 @@ func (r *Replica) commitAhead(at storage.Position) (e aheadEntry, applied bool) 
 		a.machine.Commit()
 	}
 	return e, true
+}
+
+// comeToRest is called until it reports that nothing is ahead. An undo takes as long as applying all the batches in flight, so it first waits for commits.
+func (r *Replica) comeToRest() (atRest bool) {
+	a := &r.ahead
+	if a.restUntil == 0 {
+		a.restUntil = r.table.Now + r.RoundTrip()
+	}
+	if len(a.entries) > 0 && r.table.Now < a.restUntil {
+		return false
+	}
+	r.undo("undoing entries for a checkpoint")
+	a.restUntil = 0
+	return true
 }
 
 // undo takes the machine back to the committed log.

@@ -75,7 +75,6 @@ func TestNoCheckpointHoldsAnEntryThatIsAhead(t *testing.T) {
 	f := newFork(t)
 	host := f.Host(f.follower)
 	host.Do(f.member(f.follower).Replica().SaveSoon)
-	f.World.Run(100 * time.Millisecond)
 	f.mend()
 	host.Crash()
 	if err := host.Start(); err != nil {
