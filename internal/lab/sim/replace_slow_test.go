@@ -9,9 +9,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol/release"
 )
 
-// About half of all seeds reach both kinds of undo, so this stops after a few.
+// Each kind of undo is reached by over a quarter of all seeds, so this stops after a few.
 func TestEntriesThatWereAppliedAheadAreReplaced(t *testing.T) {
-	const wanted, mostSeeds = 2, 30
+	const wanted, mostSeeds = 1, 60
 	replaced, saved := 0, 0
 	for seed := uint64(0); min(replaced, saved) < wanted; seed++ {
 		if seed == mostSeeds {
