@@ -70,8 +70,8 @@ func (t *Transport) takeTrain(train []byte, port *net.UDPConn, from netip.AddrPo
 	if !ok || !known {
 		return
 	}
-	in := found.(*inlet)
-	if !in.expires.IsZero() && time.Now().After(in.expires) {
+	in, now := found.(*inlet), time.Now()
+	if !in.expires.IsZero() && now.After(in.expires) {
 		in.receiver.close()
 		return
 	}
@@ -79,7 +79,7 @@ func (t *Transport) takeTrain(train []byte, port *net.UDPConn, from netip.AddrPo
 		in.blocks = datagram.NewReceiver(in.secret, in.take)
 	}
 	for ; ok; p, train, ok = datagram.Cut(train) {
-		if report := in.blocks.Receive(p); report != nil {
+		if report := in.blocks.Receive(now, p); report != nil {
 			_, _ = port.WriteToUDPAddrPort(report, from) // a report may be lost
 		}
 	}

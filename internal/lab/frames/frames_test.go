@@ -41,6 +41,7 @@ type trial struct {
 	frameBytes int
 	beat       time.Duration
 	capacity   float64 // if set, the links share one that carries this part of what they offer
+	cold       bool    // the first frames count, after the links have stood idle
 }
 
 // settling is the time in which connections open, before frames count.
@@ -49,12 +50,13 @@ const settling = 2 * time.Second
 func BenchmarkFrames(b *testing.B) {
 	for _, name := range []string{"reference", "lossy", "bursty"} {
 		network := must(wan.Named(name))
-		b.Run(name+"/2kB", trial{network, 16, 2_000, 40 * time.Millisecond, 0}.run)
-		b.Run(name+"/20kB", trial{network, 8, 20_000, 20 * time.Millisecond, 0}.run)
-		b.Run(name+"/200kB", trial{network, 4, 200_000, 20 * time.Millisecond, 0}.run)
+		b.Run(name+"/2kB", trial{network, 16, 2_000, 40 * time.Millisecond, 0, false}.run)
+		b.Run(name+"/20kB", trial{network, 8, 20_000, 20 * time.Millisecond, 0, false}.run)
+		b.Run(name+"/200kB", trial{network, 4, 200_000, 20 * time.Millisecond, 0, false}.run)
 	}
-	b.Run("tight/200kB", trial{wan.Reference, 4, 200_000, 20 * time.Millisecond, 1.05}.run)
-	b.Run("full/200kB", trial{wan.Reference, 4, 200_000, 20 * time.Millisecond, 0.8}.run)
+	b.Run("cold/200kB", trial{wan.Reference, 4, 200_000, 20 * time.Millisecond, 0, true}.run)
+	b.Run("tight/200kB", trial{wan.Reference, 4, 200_000, 20 * time.Millisecond, 1.05, false}.run)
+	b.Run("full/200kB", trial{wan.Reference, 4, 200_000, 20 * time.Millisecond, 0.8, false}.run)
 }
 
 func (t trial) run(b *testing.B) {
@@ -117,7 +119,7 @@ func (t trial) run(b *testing.B) {
 		return float64(arrived), float64(shaper.Sent(near, far)), float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e3
 	}
 
-	for time.Sleep(settling); time.Since(began) < 2*settling; {
+	for time.Sleep(settling); !t.cold && time.Since(began) < 2*settling; {
 		beat(false)
 	}
 	framesBefore, bytesBefore, microsBefore := totals()

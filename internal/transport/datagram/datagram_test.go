@@ -20,7 +20,7 @@ type model struct {
 	now      time.Time
 
 	loss, reportLoss float64
-	queue            time.Duration
+	queue, queueBack time.Duration
 	refusing         bool
 	tamper           func(packet []byte) [][]byte
 
@@ -75,15 +75,15 @@ func (m *model) WriteTrain(train []byte, packetBytes int) {
 	}
 }
 
-// run offers so many bytes on every beat, and returns the share of them that the sender took.
+// run offers so many bytes on every beat, and returns the share of them that the sender took. The receiver's clock runs 1% fast.
 func (m *model) run(length time.Duration, bytesPerBeat int) (share float64) {
 	took := 0
 	for ms := time.Duration(0); ms < length; ms += time.Millisecond {
 		m.now = m.now.Add(time.Millisecond)
 		for ; len(m.out) > 0 && !m.out[0].at.After(m.now); m.out = m.out[1:] {
 			if p, _, ok := Cut(m.out[0].bytes); ok {
-				if report := m.receiver.Receive(p); report != nil && m.random.Float64() >= m.reportLoss {
-					m.back = append(m.back, arrival{m.now.Add(oneWay), report})
+				if report := m.receiver.Receive(m.now.Add(m.now.Sub(time.Unix(1, 0))/100), p); report != nil && m.random.Float64() >= m.reportLoss {
+					m.back = append(m.back, arrival{m.now.Add(oneWay + m.queueBack), report})
 				}
 			}
 		}
@@ -149,7 +149,7 @@ func TestEveryBlockIsTakenOrReturnedWhateverThePathDoes(t *testing.T) {
 	for range 200 {
 		chances := []float64{0, 0, 0, 0, 0.02, 0.3, 1}
 		m.loss, m.reportLoss = chances[m.random.IntN(len(chances))], chances[m.random.IntN(len(chances))]
-		m.queue, m.refusing = time.Duration(m.random.IntN(40))*time.Millisecond, m.random.IntN(10) == 0
+		m.queue, m.refusing = time.Duration(m.random.IntN(60))*time.Millisecond, m.random.IntN(10) == 0
 		m.run(time.Duration(1+m.random.IntN(40))*beat, 8+m.random.IntN(10_000))
 	}
 	m.finish()
@@ -172,7 +172,7 @@ func TestALastBlockThatIsLostWholeIsSentAgain(t *testing.T) {
 
 func TestASenderYieldsAPathThatIsNotClearAndTakesItBack(t *testing.T) {
 	for name, set := range map[string]func(m *model, bad int){
-		"a queue":           func(m *model, bad int) { m.queue = time.Duration(bad) * 40 * time.Millisecond },
+		"a queue":           func(m *model, bad int) { m.queue = time.Duration(bad) * 50 * time.Millisecond },
 		"losses":            func(m *model, bad int) { m.loss = float64(bad) * 0.15 },
 		"blocked":           func(m *model, bad int) { m.loss = float64(bad) },
 		"blocked reports":   func(m *model, bad int) { m.reportLoss = float64(bad) },
@@ -194,6 +194,15 @@ func TestASenderYieldsAPathThatIsNotClearAndTakesItBack(t *testing.T) {
 			}
 			m.finish()
 		})
+	}
+}
+
+func TestAQueueOnTheWayBackIsNotTheSendersAffair(t *testing.T) {
+	m := newModel(t)
+	m.run(10*time.Second, 2000)
+	m.queueBack = 80 * time.Millisecond
+	if share := m.run(2*time.Second, 2000); share < 1 {
+		t.Errorf("it took only %.3f of the bytes", share)
 	}
 }
 

@@ -34,7 +34,7 @@ func shapeFor(length, packetBytes int, loss float64) shape {
 	body := packetBytes - overheadBytes
 	data := (length + body - 1) / body
 	expected := float64(data) * loss
-	return shape{length: length, data: data, parity: min(1+int(expected+5*math.Sqrt(expected)), parityPackets, data+1)}
+	return shape{length: length, data: data, parity: min(1+int(expected+4*math.Sqrt(expected)), parityPackets, data+1)}
 }
 
 func (s shape) packets() int   { return s.data + s.parity }

@@ -1,11 +1,15 @@
 package datagram
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // A Receiver puts one sender's blocks together.
 type Receiver struct {
 	packets, reports series
 	take             func(block []byte) bool
+	stopwatch        stopwatch
 	report
 
 	// These describe the block that began at the packet numbered settled, while sheet is not nil.
@@ -20,7 +24,7 @@ func NewReceiver(secret Secret, take func(block []byte) bool) *Receiver {
 }
 
 // Receive takes a packet, which it overwrites. It returns a report for the packet's source, if one is due.
-func (r *Receiver) Receive(p Packet) (report []byte) {
+func (r *Receiver) Receive(now time.Time, p Packet) (report []byte) {
 	body, ok := r.packets.open(p.bytes, headerBytes)
 	if !ok {
 		return nil
@@ -49,6 +53,7 @@ func (r *Receiver) Receive(p Packet) (report []byte) {
 	if !due {
 		return nil
 	}
+	r.clock = r.stopwatch.read(now)
 	return r.seal(&r.reports)
 }
 

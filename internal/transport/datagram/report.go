@@ -1,9 +1,12 @@
 package datagram
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // ReportBytes is the size of a report on the wire.
-const ReportBytes = numberBytes + (3+2*reportedRuns)*8 + sealBytes
+const ReportBytes = numberBytes + (4+2*reportedRuns)*8 + sealBytes
 
 // reportedRuns is enough unless several reports in a row are lost. Then some blocks are sent again needlessly.
 const reportedRuns = 4
@@ -14,13 +17,24 @@ type run struct{ from, to uint64 }
 // A report is all that a receiver has to say, so any makes up for the loss of the earlier ones.
 type report struct {
 	newest  uint64            // the packet that caused it
+	clock   uint64            // when that came, in nanoseconds from any time that the receiver likes
 	lost    uint64            // how many of the packets before that one never came
 	settled uint64            // each block that begins before this packet has been taken or given up
 	taken   [reportedRuns]run // the latest runs of blocks that have been taken, newest first
 }
 
+// A stopwatch starts when it is first read. Unlike the time of day, it never jumps.
+type stopwatch struct{ began time.Time }
+
+func (s *stopwatch) read(now time.Time) (nanoseconds uint64) {
+	if s.began.IsZero() {
+		s.began = now
+	}
+	return uint64(now.Sub(s.began))
+}
+
 func (r *report) fields() []*uint64 {
-	fields := []*uint64{&r.newest, &r.lost, &r.settled}
+	fields := []*uint64{&r.newest, &r.clock, &r.lost, &r.settled}
 	for i := range r.taken {
 		fields = append(fields, &r.taken[i].from, &r.taken[i].to)
 	}

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type Sender struct {
 	socket           Socket
 	packets, reports series
 	packetBytes      int
+	stopwatch        stopwatch
 	path
 
 	flights      []flight // oldest first
@@ -59,7 +61,7 @@ var blocks, trains = sync.Pool{New: func() any { return new([]byte) }}, sync.Poo
 func NewSender(secret Secret, socket Socket) *Sender {
 	return &Sender{
 		socket: socket, packets: series{secret: secret, name: "packets"}, reports: series{secret: secret, name: "reports"},
-		path: path{loss: firstLoss, windowBytes: minWindowBytes},
+		path: path{leastThere: math.MinInt64, loss: firstLoss, windowBytes: minWindowBytes},
 	}
 }
 
@@ -128,7 +130,8 @@ func (s *Sender) Hear(now time.Time, message []byte) {
 		s.notePackets(now, int(sent), int(lost))
 	}
 	if i := slices.IndexFunc(s.flights, func(f flight) bool { return f.from <= r.newest && r.newest < f.to }); i >= 0 {
-		s.noteRoundTrip(now, now.Sub(s.flights[i].at))
+		at := s.flights[i].at
+		s.noteTrip(now, now.Sub(at), time.Duration(r.clock-s.stopwatch.read(at)))
 	}
 	s.heard, s.unanswered = r, 0
 
