@@ -64,13 +64,13 @@ func roomAt(path string) (freeBytes, sizeBytes int64, _ error) {
 	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err
 }
 
-// leastSpareBytes is far more than a replica writes between two looks at its disk.
-const leastSpareBytes = 1 << 30
+// leastSpareBytes is far more than a replica writes between two looks at its disk, and mostSpareBytes than all of a host's do.
+const leastSpareBytes, mostSpareBytes = 1 << 30, 4 << 30
 
-// roomToSpare reports whether a quarter of the disk is free, and no less than leastSpareBytes. The host's other replicas may need that.
+// roomToSpare reports whether a quarter of the disk is free, within those bounds. The host's other replicas may need that.
 func (n *node) roomToSpare() bool {
 	free, size, err := roomAt(n.DataDir)
-	return err == nil && free >= max(size/4, leastSpareBytes)
+	return err == nil && free >= min(max(size/4, leastSpareBytes), mostSpareBytes)
 }
 
 // watchRoom keeps a history of the free room, until ctx ends.

@@ -19,6 +19,8 @@ const (
 	// shardReserveBytes is the memory that a shard may need beside its set: the
 	// log's tail, a checkpoint being written, an audit's view and queues.
 	shardReserveBytes = 1 << 30
+	// A shard reserves 1/reserveShare of its limit if that is more, since its audits take longer.
+	reserveShare = 16
 	// leastReserveBytes is assumed however low the limit is. With less the
 	// collector would never rest.
 	leastReserveBytes = 256 << 20
@@ -31,7 +33,7 @@ func shareMemory(limitBytes int64) shardMemory {
 	if limitBytes == 0 {
 		return shardMemory{}
 	}
-	reserve := min(limitBytes/2, shardReserveBytes)
+	reserve := min(limitBytes/2, max(shardReserveBytes, limitBytes/reserveShare))
 	return shardMemory{limitBytes - reserve, max(reserve, leastReserveBytes)}
 }
 

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"math"
-	"slices"
 
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -122,17 +121,17 @@ func codeFolded(c *wire.Codec, hashes *[]byte) {
 		c.Packed(hashes, HashBytes)
 		return
 	}
-	var short []byte
-	if !c.Reading() {
-		short = make([]byte, 0, len(*hashes)/HashBytes*folded)
-		for h := range slices.Chunk(*hashes, HashBytes) {
-			short = append(append(short, h[:head]...), h[HashBytes-tail:]...)
-		}
+	count := len(*hashes) / HashBytes
+	wire.UpTo(c, &count, len(c.Unread()))
+	short := c.Span(count * folded)
+	if c.Reading() && len(short) > 0 {
+		*hashes = make([]byte, count*HashBytes)
 	}
-	if c.Packed(&short, folded); c.Reading() && len(short) > 0 {
-		*hashes = make([]byte, len(short)/folded*HashBytes)
-		for to := *hashes; len(short) >= folded; short, to = short[folded:], to[HashBytes:] {
-			*(*[head]byte)(to), *(*[tail]byte)(to[HashBytes-tail:]) = [head]byte(short), [tail]byte(short[head:])
+	for long := *hashes; len(short) >= folded && len(long) >= HashBytes; short, long = short[folded:], long[HashBytes:] {
+		if c.Reading() {
+			*(*[head]byte)(long), *(*[tail]byte)(long[HashBytes-tail:]) = [head]byte(short), [tail]byte(short[head:])
+		} else {
+			*(*[head]byte)(short), *(*[tail]byte)(short[head:]) = [head]byte(long), [tail]byte(long[HashBytes-tail:])
 		}
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/shard/coinset"
@@ -16,6 +17,7 @@ const maxSortedParts = 8
 type sorter struct {
 	view  *view         // of which the parts are
 	parts []*sortedPart // oldest first
+	spare []*sortedPart // dropped, and kept for their memory
 }
 
 type sortedPart struct {
@@ -27,18 +29,27 @@ type sortedPart struct {
 
 func (p *sortedPart) pieceOf(h *protocol.Hash) *undo { return &p.pieces[h.Piece()] }
 
+func (p *sortedPart) plus(hashes []protocol.Hash) {
+	for i, key := range table.Keys(hashes) {
+		p.pieceOf(&hashes[i]).plus(&hashes[i], key)
+	}
+}
+
 // follow drops the copies of a view that has ended. Every move of a range ends the view.
 func (s *sorter) follow(c *cuts) {
 	for s.view != c.view && len(s.parts) > 0 {
 		s.drop(0)
 	}
-	s.view = c.view
+	if s.view != c.view {
+		s.view, s.spare = c.view, nil
+	}
 }
 
 func (s *sorter) drop(at int) {
 	if reading := s.parts[at].reading; reading != nil {
 		reading.End()
 	}
+	s.spare = append(s.spare, s.parts[at])
 	s.parts = slices.Delete(s.parts, at, at+1)
 }
 
@@ -63,15 +74,16 @@ func (s *sorter) sort(c *cuts, from protocol.Node, ask protocol.ViewAsk) {
 		}
 		s.drop(0)
 	}
-	p := &sortedPart{asker: from, ask: ask}
-	for i := range p.pieces {
-		p.pieces[i].removed = make([]byte, 0, c.view.partBytes(c.set, ask.From)/protocol.Pieces*9/8)
+	p := new(sortedPart)
+	if last := len(s.spare) - 1; last >= 0 {
+		p, s.spare = s.spare[last], s.spare[:last]
 	}
-	p.reading = c.set.Read(ask.From, func(hashes []protocol.Hash) {
-		for i := range hashes {
-			p.pieceOf(&hashes[i]).plus(&hashes[i])
-		}
-	}, func(h *protocol.Hash) { p.pieceOf(h).minus(h) })
+	p.asker, p.ask = from, ask
+	for i := range p.pieces {
+		u := &p.pieces[i]
+		*u = undo{removed: u.removed[:0], added: u.added[:0]}
+	}
+	p.reading = c.set.Read(ask.From, p.plus, func(h *protocol.Hash) { p.pieceOf(h).minus(h) })
 	s.parts = append(s.parts, p)
 }
 
@@ -89,9 +101,7 @@ func (s *Shard) sortSome() (more bool) {
 	} else if done {
 		u := &s.view.undo[p.ask.From]
 		guard.Check(u.intact())
-		for h := range slices.Chunk(u.removed, protocol.HashBytes) {
-			p.pieceOf((*protocol.Hash)(h)).plus((*protocol.Hash)(h))
-		}
+		p.plus(table.Records[protocol.Hash](u.removed))
 		for h := range slices.Chunk(u.added, protocol.HashBytes) {
 			p.pieceOf((*protocol.Hash)(h)).minus((*protocol.Hash)(h))
 		}
@@ -101,22 +111,17 @@ func (s *Shard) sortSome() (more bool) {
 	return s.sorter.unfinished() >= 0
 }
 
-// readPieces adds the next pieces of a part to a reply, and reports whether it has them.
-func (s *sorter) readPieces(c *cuts, reply *protocol.View) bool {
+// readPieces gathers the next pieces of a part for a reply, and reports whether it has them.
+func (s *sorter) readPieces(c *cuts, reply *protocol.View, g *gathering) bool {
 	s.follow(c)
 	at := s.find(reply.To)
 	if at < 0 || s.parts[at].reading != nil {
 		return false
 	}
-	end, bytes := reply.NextPiece, 0
-	pieces := &s.parts[at].pieces
-	for ; end < protocol.Pieces && bytes < max(c.Limits.ViewPartBytes/2, 1); end++ {
-		bytes += len(pieces[end].removed) + len(pieces[end].added)
+	for most := g.bytes + max(c.Limits.ViewPartBytes/2, 1); reply.NextPiece < protocol.Pieces && g.bytes < most; reply.NextPiece++ {
+		g.add(&s.parts[at].pieces[reply.NextPiece])
 	}
-	for reply.Plus = slices.Grow(reply.Plus, bytes); reply.NextPiece < end; reply.NextPiece++ {
-		pieces[reply.NextPiece].addTo(reply)
-	}
-	if end == protocol.Pieces {
+	if reply.NextPiece == protocol.Pieces {
 		s.drop(at)
 	}
 	return true

@@ -6,7 +6,7 @@ import (
 )
 
 // readingSlice is how many coins one step of a [Reading] passes on. Each takes about 20 ns.
-const readingSlice = 48 << 10
+const readingSlice = 32 << 10
 
 // A Reading passes on a part's coins a slice at a time, while the part goes on changing.
 // At its end, the coins that it has added, without those that it has erased, are the part as it then is.

@@ -52,6 +52,26 @@ func TestAnAuditSlowsDownWhilePaymentsAreLateAndStillEnds(t *testing.T) {
 	}
 }
 
+// A replica keeps its view for about a minute of the peak. Slowed fourfold, this audit would take 80 s.
+func TestALargeAuditEndsInTimeThoughPaymentsAreAlwaysLate(t *testing.T) {
+	defer func(usual protocol.Layout) { layout = usual }(layout)
+	layout = protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1, PartBits: 12}
+	r := newRig(t)
+	r.part = make([]byte, 160_000_000>>layout.PartBits*protocol.HashBytes)
+	var note func()
+	note = func() {
+		for _, node := range layout.Nodes(protocol.Validator) {
+			host := r.Host(node)
+			host.Do(func() { host.Process().(validator).NoteWait(time.Second) })
+		}
+		r.After(200*time.Millisecond, note)
+	}
+	note()
+	if took := r.audit(caller); took < longestRead*3/4 || took > longestRead*5/4 {
+		t.Errorf("it took %v", took)
+	}
+}
+
 func TestTheAuditorOfSeventyShardsHandlesFewFrames(t *testing.T) {
 	defer func(usual protocol.Layout) { layout = usual }(layout)
 	layout = protocol.Layout{Validators: 50, Coordinators: 1, Shards: 70, PartBits: 10}

@@ -16,9 +16,10 @@ const (
 	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves a link of 1 Gbit/s some room for payments.
 	// Four sites then read 100 million coins twice in 13 s. A replica on the validator's own host is read
 	// besideFactor times as fast, which takes about a third of its loop.
-	viewBytesPerSecond, besideFactor = 120 << 20, 4
-	// While payments take over latePayment, reading is slower by yieldFactor. It must not stop, or an overloaded cluster could not be audited.
-	latePayment, yieldFactor = timing.Failover / 2, 4
+	viewBytesPerSecond, besideFactor = 120 << 20, 3
+	// While payments take over latePayment, reading is slower by yieldFactor. But a job that would then take over
+	// longestRead does not yield: a shard keeps its view only for so many payments, and at the peak some are always late.
+	latePayment, yieldFactor, longestRead = timing.Failover / 2, 4, 30 * time.Second
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
 	// jobLease is how long a job outlives the last word from any auditor.
@@ -34,6 +35,7 @@ type tallier struct {
 	allowedAt []time.Duration // by shard: when the rate limit lets the next read begin
 	// freeAt is, by shard, when the replica at this site may be asked again. It gets one read at a time,
 	// so the audit slows down with the link between two hosts, and puts no queue on it for payments to wait in.
+	// One on this host gets a read from every job, so that it need not wait while its answers travel.
 	freeAt []time.Duration
 
 	yieldsUntil time.Duration
@@ -52,9 +54,11 @@ type job struct {
 	pieces  protocol.Tally // of those that have been read of the next part
 	sum     guard.Sum      // of those two
 	auditor protocol.Node  // the last to ask, which is told as soon as the job ends
-	heardAt time.Duration  // from any auditor
-	askedAt time.Duration  // jobs take turns by this
-	askAt   time.Duration  // of the replica; never while a reply is being tallied, nor at the end
+	beside  bool           // the replica is on this host
+	beganAt time.Duration
+	heardAt time.Duration // from any auditor
+	askedAt time.Duration // jobs take turns by this
+	askAt   time.Duration // of the replica; never while a reply is being tallied, nor at the end
 }
 
 func (j *job) freshSum() guard.Sum { return guard.Shallow(&j.Tallied).And(guard.Shallow(&j.pieces)) }
@@ -88,7 +92,7 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 		if at = len(jobs); at == maxJobs {
 			return nil
 		}
-		j := &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}}
+		j := &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}, beganAt: a.env.Now(), beside: a.Beside != nil && a.Beside(m.Replica())}
 		j.KeyVersion = a.keyVersion()
 		j.sum, a.jobs[m.Shard] = j.freshSum(), append(jobs, j)
 	}
@@ -124,9 +128,15 @@ func (a *Auditor) dueAt(j *job) time.Duration {
 
 // occupy keeps other jobs from a job's replica until a time. A read from afar occupies nothing, since it mostly waits for the round trip.
 func (a *Auditor) occupy(j *job, until time.Duration) {
-	if j.Site == a.Self.Site {
+	if j.Site == a.Self.Site && !j.beside {
 		a.freeAt[j.Shard] = until
 	}
+}
+
+// onSchedule reports whether a job would end within longestRead, at its pace so far.
+func (j *job) onSchedule(now time.Duration) bool {
+	done, all := (j.Next-j.From)*protocol.Pieces+j.NextPiece+1, (j.To-j.From)*protocol.Pieces
+	return float64(now-j.beganAt)*float64(all) <= float64(longestRead)*float64(done)
 }
 
 func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
@@ -147,9 +157,9 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 		default:
 			a.occupy(j, now)
 			allowedAt, cost := &a.allowedAt[j.Shard], time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
-			if now < a.yieldsUntil {
+			if now < a.yieldsUntil && j.onSchedule(now) {
 				cost *= yieldFactor
-			} else if a.Beside != nil && a.Beside(from) {
+			} else if j.beside {
 				cost /= besideFactor
 			}
 			*allowedAt = max(*allowedAt, now-notReadyPause) + cost
