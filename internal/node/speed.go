@@ -15,13 +15,14 @@ import (
 type gauge struct {
 	used  func() time.Duration         // the process's processor time, or nil if nothing is to be measured
 	idle  func() (time.Duration, bool) // see idleTime
+	cores int                          // that idle covers
 	meter env.Meter
 
 	at, usedAt time.Duration // the last reading
 	wanted     time.Duration // since then
 
 	idleReadAt, idleAt time.Duration // the last reading of that
-	full               bool
+	full, spare        bool
 
 	timer  pace.Timer
 	trials [10]time.Duration // of the fixed work; only the quickest counts, since they vary by a fifth
@@ -30,6 +31,9 @@ type gauge struct {
 
 // A machine is full if under leastIdleCores have been idle. The kernel's figure is coarse, and dear to read, so it is taken over idlePeriod.
 const leastIdleCores, idlePeriod = 0.5, timing.Failover
+
+// Cores are spare once spareShare of their time is idle, and until under leastSpareShare is. The gap is wider than what a validator then spends.
+const spareShare, leastSpareShare = 0.5, 0.25
 
 // fixedWork is hashed to compare processors. Peers of other releases go by it too, so neither its size nor the hash may change.
 var fixedWork [4 << 10]byte
@@ -51,12 +55,14 @@ func (g *gauge) worked(from, now time.Duration) {
 	if passed := now - g.idleReadAt; g.idle != nil && passed >= idlePeriod {
 		idle, known := g.idle()
 		g.full = known && idle >= g.idleAt && float64(idle-g.idleAt) < leastIdleCores*float64(passed)
+		share := float64(idle-g.idleAt) / float64(passed) / float64(g.cores)
+		g.spare = known && g.idleAt > 0 && (share >= spareShare || g.spare && share >= leastSpareShare)
 		g.idleReadAt, g.idleAt = now, idle
 	}
 }
 
 func (g *gauge) load(now time.Duration) env.Load {
 	load := g.meter.Load(now, slices.Min(g.trials[:]))
-	load.MachineFull = g.full
+	load.MachineFull, load.CoresSpare = g.full, g.spare
 	return load
 }

@@ -44,3 +44,17 @@ func TestAMachineIsFullWhileHardlyACoreIsIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestCoresAreSpareFromHalfIdleDownToAQuarter(t *testing.T) {
+	now, idle := time.Duration(0), time.Hour
+	g := gauge{used: func() time.Duration { return now }, idle: func() (time.Duration, bool) { return idle, true }, cores: 4}
+	for i, step := range []struct {
+		idleCores float64
+		want      bool
+	}{{4, false}, {1.5, false}, {2.5, true}, {1.5, true}, {0.9, false}, {1.5, false}} {
+		now, idle = now+idlePeriod, idle+time.Duration(step.idleCores*float64(idlePeriod))
+		if g.worked(now, now); g.load(now).CoresSpare != step.want {
+			t.Errorf("step %d has %+v", i, g.load(now))
+		}
+	}
+}

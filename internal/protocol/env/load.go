@@ -20,6 +20,8 @@ type Load struct {
 	Stopped float64
 	// MachineFull says that hardly a core has been idle, so that the node's speed would fall if it had more to do.
 	MachineFull bool
+	// CoresSpare says that so many have been idle that the node may spend some on shorter waits.
+	CoresSpare bool
 	// Backlog is how long the events of [OtherLine] now wait.
 	Backlog time.Duration
 	// RaftWaits and NewWorkWaits say that [RaftLine] and [NewWorkLine] are not empty.
