@@ -36,18 +36,31 @@ func (q *p256Queue) sumOf(i int) guard.Sum {
 	return guard.Items(c.Key[:]).And(guard.Items(c.Signature[:])).And(guard.Items(c.Digest[:])).And(guard.Sum(q.payments[i]))
 }
 
+// earlyClaims fills the lanes, and is enough claims for the inverse that they share to cost little.
+const earlyClaims = 32
+
+// judgeEarly judges claims while their batch still gathers, unless one has a hint, and so gains from waiting for a larger equation.
+func (q *p256Queue) judgeEarly() {
+	waiting := q.claims[len(q.valid):]
+	if !slices.ContainsFunc(waiting, func(c money.P256Claim) bool { return money.Hint(c.Hint) != money.Hint{} }) {
+		q.judgeUpTo(len(q.claims) - len(waiting)%earlyClaims)
+	}
+}
+
 // judge gives every claim its verdict and its hint.
-func (q *p256Queue) judge() {
+func (q *p256Queue) judge() { q.judgeUpTo(len(q.claims)) }
+
+func (q *p256Queue) judgeUpTo(end int) {
 	judged := len(q.valid)
 	guard.Check(judged == 0 || q.validSum == guard.Items(q.valid))
-	if judged == len(q.claims) {
+	if judged == end {
 		return
 	}
 	if q.verifier == nil {
 		q.verifier = new(money.P256Verifier)
 	}
-	q.valid = slices.Grow(q.valid, len(q.claims)-judged)[:len(q.claims)]
-	q.verifier.Verify(q.claims[judged:], q.valid[judged:])
+	q.valid = slices.Grow(q.valid, end-judged)[:end]
+	q.verifier.Verify(q.claims[judged:end], q.valid[judged:])
 	q.validSum = guard.Items(q.valid)
 }
 

@@ -75,6 +75,32 @@ func TestEachPaymentIsLeftItsOwnHintsHoweverItsBatchIsCut(t *testing.T) {
 	}
 }
 
+func TestP256IsJudgedWhileABatchGathersUnlessItHasHints(t *testing.T) {
+	const payments, forged = 2*earlyClaims + 3, earlyClaims + 1
+	var raws [][]byte
+	for i := range payments {
+		p := byPhone(i)
+		if i == forged {
+			p.Nonce++
+		}
+		raws = append(raws, p.Encode())
+	}
+	c := newChecker()
+	_, want, hints := withHints(c, raws, nil, payments, 1000)
+	for _, given := range [][][]byte{make([][]byte, payments), hints} {
+		for i, raw := range raws {
+			c.AddAll([][]byte{raw}, func(_ int, r *Reduced) bool { r.Hints = given[i]; return true })
+			c.BeginAhead(1000)
+		}
+		if judged := len(c.p256.valid); judged != map[bool]int{true: 2 * earlyClaims}[given[0] == nil] {
+			t.Errorf("with the hints %x, %d were judged early", given[0], judged)
+		}
+		if _, passed := c.Verify(1000); !slices.Equal(passed, want) || slices.Index(passed, false) != forged {
+			t.Errorf("the verdicts are %v", passed)
+		}
+	}
+}
+
 func TestAFlippedVerdictOnP256StopsTheProcess(t *testing.T) {
 	c, stolen := newChecker(), byPhone(0)
 	stolen.Nonce++
