@@ -107,20 +107,28 @@ func (r *Replica) SiteUnfit() {
 	}
 }
 
-// NoteQueue says that payments wait at this replica, a coordinator's leader, for room in the logs.
-func (r *Replica) NoteQueue() { r.queuesUntil = r.env.Now() + timing.Repeat }
+// NoteQueue says for how long payments have waited at this replica, a coordinator's leader, for room in the logs.
+func (r *Replica) NoteQueue(waited time.Duration) {
+	if waited > timing.Repeat {
+		r.queuesUntil = r.env.Now() + timing.Repeat
+	}
+	if waited > timing.Failover {
+		r.queuesLongUntil = r.queuesUntil
+	}
+}
 
-// LeaderQueues reports whether the leader, which may be this replica, has just had [Replica.NoteQueue] called.
-func (r *Replica) LeaderQueues() bool {
+// LeaderQueues reports whether payments queue at the leader, which may be this replica, and whether for long.
+func (r *Replica) LeaderQueues() (queues, long bool) {
 	site, _, known := r.Leader()
-	return known && (r.self.Queues || r.table.Peers[site].Queues)
+	leader := &r.table.Peers[site]
+	return known && (r.self.Queues || leader.Queues), r.self.QueuesLong || leader.QueuesLong
 }
 
 // NoteBacklog is [leadership.State.NoteBacklog].
-func (r *Replica) NoteBacklog() {
+func (r *Replica) NoteBacklog(long bool) {
 	if !r.suspended {
 		r.refresh()
-		r.leadership.NoteBacklog()
+		r.leadership.NoteBacklog(long)
 	}
 }
 

@@ -181,9 +181,9 @@ func (s *Server) keepLeadersTogether() {
 
 // tellOfBacklog lets all groups know that payments queue at this coordinator, since their leaders then carry more than usual.
 func (s *Server) tellOfBacklog() {
-	if s.replica.LeaderQueues() && s.backlogTimer.Due(s.env.Now(), timing.Failover) {
-		s.replica.NoteBacklog()
-		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, Unfit: true, Backlog: true})
+	if queues, long := s.replica.LeaderQueues(); queues && s.backlogTimer.Due(s.env.Now(), timing.Failover) {
+		s.replica.NoteBacklog(long)
+		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, Unfit: true, Backlog: true, Long: long})
 	}
 }
 
@@ -210,7 +210,7 @@ func (s *Server) tellOwnSite(m *protocol.Evicted) {
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
 	case m.Backlog && m.Unfit:
-		s.replica.NoteBacklog()
+		s.replica.NoteBacklog(m.Long)
 	case m.Unfit:
 		s.replica.SiteUnfit()
 	case !m.SiteFails:

@@ -12,13 +12,17 @@ import (
 //
 // So during a backlog each replica adds up what the group carries beyond the usual. While there is such a surplus the leader is loaded,
 // and no lateness, loss or passing blame ends its term. Silence does, and so does a log that stands still, a slow machine, or [history.FallShort].
+//
+// After a step from idle there is no usual load. A group that keeps its queues short has shown that it can carry the new one. One that does not is held to half of its best.
 type backlog struct {
-	until   time.Duration
-	usual   float64 // bytes of log a second
-	guessed bool    // the group has never carried a load like this calmly, and is held to half of its best
-	surplus float64 // bytes; a successor inherits them
-	recent  float64 // bytes a second, over about a second
-	at      time.Duration
+	until, longUntil time.Duration
+	usual            float64 // bytes of log a second
+	surplus          float64 // bytes; a successor inherits them
+	recent           float64 // bytes a second, over about a second
+	at               time.Duration
+
+	steppedAt time.Duration // when the load rose from idle, or zero once the group has carried it
+	best      float64       // the most that recent has been since
 
 	shortUntil time.Duration // see [history.FallShort]
 
@@ -41,15 +45,20 @@ const (
 func (b *backlog) sample(now time.Duration, rate float64, newLeader bool) {
 	passed := min(now-b.at, suspectAfter).Seconds()
 	b.at, b.recent = now, b.recent+(rate-b.recent)*passed/timing.Failover.Seconds()
-	if now >= b.until {
+	if b.steppedAt != 0 && now >= b.longUntil && (now >= b.until || now-b.steppedAt > timing.GiveUp) {
+		b.steppedAt, b.usual, b.lastCalm, b.calmBytes, b.calmTime, b.surplus = 0, b.recent, b.recent, 0, 0, 0
+	}
+	switch b.best = max(b.best, b.recent); {
+	case now >= b.until:
 		b.learn(rate, passed)
 		return
+	case b.steppedAt == 0 && rate > mostSurge*b.usual:
+		b.steppedAt, b.best, b.usual = now, 0, 0
+	case b.steppedAt == 0:
+		b.usual += (rate - b.usual) * passed / lastingLoad.Seconds()
+	case now < b.longUntil:
+		b.usual = b.best / 2 * min(1+float64(now-b.steppedAt)/float64(lastingLoad), 2)
 	}
-	memory := lastingLoad
-	if b.guessed = b.guessed || rate > mostSurge*b.usual; b.guessed {
-		b.usual, memory = max(b.usual, b.recent/2), demotionTime
-	}
-	b.usual += (rate - b.usual) * passed / memory.Seconds()
 	if gain := (rate - usualMargin*b.usual) * passed; gain > 0 || !newLeader {
 		b.surplus = min(max(b.surplus+gain, 0), b.usual*longestSurplus.Seconds())
 	}
@@ -57,18 +66,17 @@ func (b *backlog) sample(now time.Duration, rate float64, newLeader bool) {
 
 // learn takes the rate of some seconds in which no payments queued.
 func (b *backlog) learn(rate, seconds float64) {
-	if b.guessed {
-		b.guessed, b.usual, b.lastCalm, b.calmBytes, b.calmTime = false, b.recent, b.recent, 0, 0
-	}
 	if b.surplus, b.calmBytes, b.calmTime = 0, b.calmBytes+rate*seconds, b.calmTime+seconds; b.calmTime >= timing.Failover.Seconds() {
 		b.usual, b.lastCalm, b.calmBytes, b.calmTime = b.lastCalm, b.calmBytes/b.calmTime, 0, 0
 	}
 }
 
-// NoteBacklog says that payments queue at some coordinator.
-func (s *history) NoteBacklog() {
+// NoteBacklog says that payments queue at some coordinator, and whether they have waited long.
+func (s *history) NoteBacklog(long bool) {
 	s.look()
-	s.backlog.until = s.view.Now + timing.Settle
+	if s.backlog.until = s.view.Now + timing.Settle; long {
+		s.backlog.longUntil = s.backlog.until
+	}
 }
 
 // FallShort says that the leader's link carries far less than the cluster is rated for. It may have become thin

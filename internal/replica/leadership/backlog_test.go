@@ -13,7 +13,7 @@ import (
 // passInBacklog is [rig.until], while payments queue.
 func (s *rig) passInBacklog(limit time.Duration, action Action) (passed time.Duration) {
 	for passed < limit {
-		s.NoteBacklog()
+		s.NoteBacklog(true)
 		took := s.until(timing.Failover, action)
 		if passed += took; took < timing.Failover {
 			break
@@ -36,7 +36,7 @@ func TestOnlyALeaderThatGainsOnABacklogMayBeLate(t *testing.T) {
 		s.says[0].Throughput = 1000
 		s.pass(steadyTime)
 		if s.says[0].Throughput = c.rate; c.backlog {
-			s.NoteBacklog()
+			s.NoteBacklog(true)
 		}
 		s.pass(300 * ms)
 		s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = 600*ms, term, term
@@ -67,6 +67,21 @@ func TestAStepFromIdleExcusesNoLaterFault(t *testing.T) {
 	requireAbout(t, "it was evicted", s.passInBacklog(time.Minute, Evict), 200*ms)
 }
 
+// Bug 6000. On noisy machines some payments queue in nearly every second.
+func TestShortQueuesAfterAStepFromIdleExcuseNoFault(t *testing.T) {
+	for after := time.Second; after < steadyTime; after += time.Second {
+		s := newRig(1)
+		s.says[0].Throughput = 1000
+		for range after / time.Second {
+			s.NoteBacklog(false)
+			s.pass(time.Second)
+		}
+		s.NoteBacklog(false)
+		s.says[0].Delay, s.says[2].Complaint, s.says[3].Complaint = 600*ms, term, term
+		requireAbout(t, "it was evicted", s.until(time.Minute, Evict), 200*ms)
+	}
+}
+
 // newLoaded returns the rig of a site in a group that has been working off a backlog.
 func newLoaded(self protocol.Site) (s *rig, leader *peers.Heartbeat) {
 	s = newRig(self)
@@ -89,7 +104,7 @@ func TestALoadedLeaderMakesWayOnlyForLastingBlameOrAShortfall(t *testing.T) {
 			if s.Blame(); c.fallsShort {
 				s.FallShort()
 			}
-			s.NoteBacklog()
+			s.NoteBacklog(true)
 			s.until(ms, HandOver)
 		}
 		requireAbout(t, name+" moved it", s.view.Now-began, c.want)
