@@ -59,7 +59,7 @@ func writeText(t *testing.T, path, text string) {
 
 func TestInitMakesAProductionClusterChooseItsAnchors(t *testing.T) {
 	t.Chdir(t.TempDir())
-	production := initSmall + "--issuer-threshold 1 --issuer-key " + money.GenerateKey().Public().String()
+	production := initSmall + "--retention 90d --issuer-threshold 1 --issuer-key " + money.GenerateKey().Public().String()
 	wantComplaint(t, production, "no snapshot or clone includes")
 	wantComplaint(t, production+" --anchors a=data", "every site")
 	wantComplaint(t, production+" --anchors memroy", "absolute path")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,26 +13,29 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 func archiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "archive DIR",
-		Short: "Have this host's coordinators move old outcomes to a cheaper file system",
+		Use:   "archive DIR|s3://BUCKET/PREFIX",
+		Short: "Have this host's coordinators move old outcomes to a cheaper file system, or to S3",
 		Long: `Set the archive_dir of the coordinators whose directories are beside the cluster file, and make a folder for each in DIR.
 Stop them, run this on their host, and start them again. Outcomes begin to move once the last upgrade is finalised.
-A coordinator whose folder is new fetches from its peers whatever its earlier one held, unless you copy that first.`,
+A coordinator whose folder is new fetches from its peers whatever its earlier one held, unless you copy that first.
+
+` + bucketHelp,
 		Example: "  kestrel archive /mnt/archive --cluster /var/lib/kestrel/cluster.toml --systemd",
 		Args:    cobra.ExactArgs(1),
 	}
 	path, units, out := addClusterFlag(cmd), addUnitFlags(cmd), addPrinter(cmd)
 	name := cmd.Flags().String("name", "", "change only this replica, like coordinator-0-a")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir := filepath.Clean(strings.TrimSpace(args[0]))
-		if info, err := os.Stat(dir); !filepath.IsAbs(dir) || err != nil || !info.IsDir() {
-			return fmt.Errorf("%+q is not the absolute path of a directory: mount the archive, or make the directory", args[0])
+		dir, err := findArchive(cmd.Context(), args[0])
+		if err != nil {
+			return err
 		}
 		c, err := cluster.Load(*path)
 		if err := cmp.Or(err, units.check()); err != nil {
@@ -62,7 +66,7 @@ A coordinator whose folder is new fetches from its peers whatever its earlier on
 		}); err != nil {
 			return fmt.Errorf("%w: mend that, and run the command again", err)
 		}
-		next := "Start them again. Under systemd, first run this with --systemd, since their units must let them write there."
+		next := "Start them again. Under systemd, first run this with --systemd, since their units must give them the way there."
 		if units.wanted {
 			next = "Install the units in " + filepath.Join(c.Dir(), "systemd") + ", run `systemctl daemon-reload`, and start them again."
 		}
@@ -71,8 +75,32 @@ A coordinator whose folder is new fetches from its peers whatever its earlier on
 	return cmd
 }
 
+const bucketHelp = `For S3, the coordinators' environment needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and perhaps AWS_REGION.
+Their units read ` + cluster.ArchiveEnvironment + `. Give each site a service of its own: an outcome is kept nowhere else.`
+
+// findArchive returns the plain form of a place, unless it is not there. It tries a bucket with this process's keys.
+func findArchive(ctx context.Context, text string) (string, error) {
+	place, err := cluster.ParseArchive(text)
+	if !cluster.InBucket(strings.TrimSpace(text)) {
+		if info, absent := os.Stat(place); err != nil || absent != nil || !info.IsDir() {
+			return "", fmt.Errorf("%+q is not the absolute path of a directory: mount the archive, or make the directory", text)
+		}
+		return place, nil
+	} else if err != nil {
+		return "", err
+	}
+	bucket, err := store.OpenBucket(place, store.S3OptionsOf(os.Getenv))
+	if err == nil {
+		_, err = store.PutOnce(ctx, bucket, "README", []byte("Each folder here has old outcomes of one Kestrel replica. Let nothing expire, or move to storage that cannot be read at once.\n"))
+	}
+	return place, err
+}
+
 // makeArchiveFolder gives the folder to the owner of the replica's directory, so root may run the command.
 func makeArchiveFolder(c *cluster.Cluster, replica protocol.Node, dir string) error {
+	if cluster.InBucket(dir) {
+		return nil
+	}
 	folder := c.ArchiveFolderIn(dir, replica)
 	home, homeErr := os.Stat(filepath.Dir(c.DataDir(replica)))
 	if err := errors.Join(homeErr, storage.MakeDir(folder)); err != nil || storage.OwnerOf(home) == os.Geteuid() {

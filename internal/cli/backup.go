@@ -60,11 +60,9 @@ func onBackupStore(cmd *cobra.Command, flag string, run func(*cluster.Cluster, b
 		if err != nil {
 			return err
 		}
-		env := func(name string) string { return strings.TrimSpace(os.Getenv(name)) }
-		opened, err := store.Open(*place, store.S3Options{
-			Endpoint: cmp.Or(*endpoint, env("AWS_ENDPOINT_URL")), Region: env("AWS_REGION"),
-			AccessKeyID: env("AWS_ACCESS_KEY_ID"), SecretAccessKey: env("AWS_SECRET_ACCESS_KEY"), SessionToken: env("AWS_SESSION_TOKEN"),
-		}, flag == "to")
+		options := store.S3OptionsOf(os.Getenv)
+		options.Endpoint = cmp.Or(*endpoint, options.Endpoint)
+		opened, err := store.Open(*place, options, flag == "to")
 		if err != nil {
 			return fmt.Errorf("--%s: %w", flag, err)
 		}

@@ -29,6 +29,7 @@ type initOptions struct {
 	hostMemoryGiB  int32
 	units          *unitFlags
 	anchors        siteAnchors
+	history        historyFlags
 }
 
 func initCommand() *cobra.Command {
@@ -53,9 +54,12 @@ It says how many hosts carry that load with two sites down, and refuses if there
 With --hosts, each host gets a bundle in bundles/HOST, which has no other host's
 secret. With --site, which suits a trial, all nodes' files stay in one directory.
 
-A cluster that is no trial needs --anchors. A site can change its choice with "kestrel anchors".
+A cluster that is no trial needs --archive or --retention, or both, since old outcomes would fill its disks.
+` + bucketHelp + `
+
+It needs --anchors too. A site can change its choice with "kestrel anchors".
 ` + anchorChoices,
-		Example: `  kestrel init --dir cluster --hosts hosts.txt --anchors /mnt/anchors/kestrel \
+		Example: `  kestrel init --dir cluster --hosts hosts.txt --anchors /mnt/anchors/kestrel --archive s3://history/kestrel \
     --issuer-key KEY1 --issuer-key KEY2 --issuer-key KEY3
   kestrel init --dir cluster --hosts hosts.txt --trial-issuer-keys 3 \
     --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32
@@ -75,6 +79,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 			if slices.ContainsFunc(o.anchors[:], cluster.AnchorPlace.Separate) {
 				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
 			}
+			handOut += o.history.advice(o.hosts.file != "")
 			start := "For each node, on its host: kestrel node --cluster cluster.toml --name NAME"
 			if o.hosts.file != "" && o.units.wanted {
 				start = "On each host, as root, start its nodes: kestrel unpack DIR --systemd"
@@ -146,6 +151,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", cluster.UsualShardBytes>>30, "memory for each shard replica; 0 for no limit; --rate chooses more if the hosts have room")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
 	flags.Var(&o.anchors, "anchors", "where replicas keep their anchors; add SITE=PLACE for a site that differs (required, but a trial's default is memory)")
+	o.history.add(flags)
 	addLifetime(cmd, &plan.AuthorityLifetime, "how long the certificate authority lasts, and so every credential")
 	o.units = addUnitFlags(cmd)
 	cmd.MarkFlagsOneRequired("dir")
@@ -167,6 +173,9 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 	if len(o.issuerKeys) > 0 && !o.anchors.complete() {
 		return nil, fmt.Errorf("choose where every site keeps its anchors, with --anchors DIR, --anchors data or --anchors memory\n\n%s", anchorChoices)
 	}
+	if err := o.history.complete(&plan); err != nil {
+		return nil, err
+	}
 	c, err := cluster.Create(o.dir, plan)
 	if err != nil {
 		return nil, err
@@ -183,6 +192,9 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 	for node, endpoint := range c.Nodes {
 		bundle := cmp.Or(bundles[endpoint.Host], c)
 		if err := bundle.BundleAnchorPlace(node, cmp.Or(o.anchors[node.Site], cluster.AnchorsInMemory)); err != nil {
+			return nil, err
+		}
+		if err := o.history.write(bundle, node); err != nil {
 			return nil, err
 		}
 		if err := o.units.write(bundle, node, endpoint.Host); err != nil {

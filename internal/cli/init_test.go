@@ -28,9 +28,9 @@ func TestInitFoundsACluster(t *testing.T) {
 	for _, step := range []struct{ line, complaint string }{
 		{found, "issuer-key"},
 		{found + " --issuer-key 12", "--issuer-key"},
-		{found + " --anchors data --issuer-key " + issuer.String(), "issuer_threshold"},
+		{found + " --anchors data --retention 90d --issuer-key " + issuer.String(), "issuer_threshold"},
 		{found + " --trial-issuer-keys 3 --leaders near", "leaders.placement"},
-		{found + " --issuer-threshold 1 --anchors data --systemd --issuer-key " + issuer.String(), ""},
+		{found + " --issuer-threshold 1 --anchors data --retention 90d --systemd --issuer-key " + issuer.String(), ""},
 		{found + " --trial-issuer-keys 3", "is not empty"},
 	} {
 		if err := kestrel(step.line); (err == nil) != (step.complaint == "") || err != nil && !strings.Contains(err.Error(), step.complaint) {

@@ -31,7 +31,7 @@ func initOn(t *testing.T, trial bool, hosts string) (dir string, err error) {
 	if trial {
 		args = append(args, "--trial-issuer-keys", "1")
 	} else {
-		args = append(args, "--anchors", "data", "--issuer-key", money.GenerateKey().Public().String())
+		args = append(args, "--anchors", "data", "--retention", "90d", "--issuer-key", money.GenerateKey().Public().String())
 	}
 	for site, host := range strings.Fields(hosts) {
 		args = append(args, "--site", fmt.Sprint(protocol.Site(site), "=", host))

@@ -242,15 +242,18 @@ The command ends once the cluster can start, which is one admission window after
 	flags.StringVar(&to.Out, "out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
 	// This keeps old outcomes out of the bundles. It is off because only the operator has such a file system to name. Use it if
 	// the coordinators' own disks could not hold those outcomes. No gain was measured. See journal/restore.md.
-	flags.StringVar(&to.Archive, "archive", "", "the archive of the coordinators, as for kestrel archive; their volumes go there, and not into the bundle")
+	flags.StringVar(&to.Archive, "archive", "", "the archive of the coordinators, as for kestrel archive; unless it is in S3, their volumes go there, and not into the bundle")
 	flags.Var((*siteAnchors)(&to.Anchors), "anchors", "where the replicas keep their anchors, as for kestrel init")
 	return atDesk(cmd, func(d *restore.Desk) error {
 		if err := units.check(); err != nil {
 			return err
 		} else if !(*siteAnchors)(&to.Anchors).complete() {
 			return fmt.Errorf("give --anchors for every site.\n\n%s", anchorChoices)
-		} else if to.Archive != "" && !filepath.IsAbs(to.Archive) {
-			return errors.New("--archive: give an absolute path")
+		} else if to.Archive != "" {
+			var err error
+			if to.Archive, err = cluster.ParseArchive(to.Archive); err != nil {
+				return fmt.Errorf("--archive: %w", err)
+			}
 		}
 		build, nodes, err := d.Fetch(cmd.Context(), to)
 		if err != nil {

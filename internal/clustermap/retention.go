@@ -47,10 +47,18 @@ func (m *Map) PendingCut() *Job {
 // WaitStep returns how many seconds of a cut's wait the next [Wait] counts.
 func (m *Map) WaitStep(cut *Cut) int64 { return min(cut.WaitSeconds, max(m.daySeconds()/waitSteps, 1)) }
 
-// retain sets the retention, where 0 means for ever. It calls off any cut that is pending.
-func (m *Map) retain(seconds, now int64) error {
+// CheckRetention returns an error unless outcomes may be kept for so long, where 0 means for ever.
+func (m *Map) CheckRetention(seconds int64) error {
 	if least := LeastRetentionDays * m.daySeconds(); seconds != 0 && (seconds < least || seconds > MostRetentionDays*daySeconds) {
 		return fmt.Errorf("outcomes must be kept for at least %s, and for at most %d days or else for ever", Period(least), MostRetentionDays)
+	}
+	return nil
+}
+
+// retain sets the retention. It calls off any cut that is pending.
+func (m *Map) retain(seconds, now int64) error {
+	if err := m.CheckRetention(seconds); err != nil {
+		return err
 	}
 	m.callOffCut()
 	switch kept := m.Topology.Retention.Seconds; {

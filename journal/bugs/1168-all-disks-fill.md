@@ -1,6 +1,6 @@
 # 1168. All sites' disks fill at once
 
-Open, with no loss. 2027-01-09.
+Mended for new clusters. 2027-01-09.
 
 ## How it showed
 
@@ -15,6 +15,7 @@ Outcomes are kept for ever by default, and every site keeps the same ones. No fi
 
 None. An archive or a retention bounds the disks, and `KestrelDiskFilling` warns 14 days ahead. This run was by hand, and is no test of CI. The simulator has the fault `full-disk`.
 
-## The expected failure
+## The cure
 
-`TestOutcomesDoNotGrowWithoutABoundByDefault` shows the cause.
+2027-01-10. `kestrel init` now demands one of the two, and [an archive can be in S3](../history.md). The test is `TestOutcomesDoNotGrowWithoutABoundByDefault`.
+A cluster that an earlier release founded, a restored one, and a coordinator that is added or moved, get neither unless the operator sets it.

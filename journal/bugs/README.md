@@ -445,7 +445,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1165](1165-second-exec.md) | A node executes its program a second time at each start | mended, if that was the cause |
 | [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended in part |
 | [1167](1167-forgotten-verdict.md) | A directory that is put back forgets that its state was outvoted | no bug |
-| [1168](1168-all-disks-fill.md) | All sites' disks fill at once | open, with no loss |
+| [1168](1168-all-disks-fill.md) | All sites' disks fill at once | mended for new clusters |
 | [1169](1169-logs-without-a-bound.md) | A log grows without a bound while no second state can confirm it | mended, but for a wait that is forced |
 | [1170](1170-frames-larger-than-a-trial.md) | A leader that loses only frames of over 9 KiB stays | mended from level 2 |
 | [1171](1171-faults-of-replicas-that-stay-open.md) | Faults of replicas that were read again, and stay open | open |

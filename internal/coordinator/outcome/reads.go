@@ -69,7 +69,8 @@ func (s *Store) ReadAll(refs []protocol.Ref) func(found func(i int, f Finding)) 
 		slices.SortFunc(visits, func(a, b *visit) int { return cmp.Compare(a.place.Get().bucket, b.place.Get().bucket) })
 		r := sealedReader{dir: dir}
 		defer r.close()
-		for _, v := range visits {
+		for i, v := range visits {
+			r.foresee(visits[i:])
 			v.make(&r, found)
 		}
 	}
@@ -92,6 +93,31 @@ func (s *Store) placeOf(number int64) place {
 		return place{bucket: number, file: s.sealed[i]}
 	}
 	return place{bucket: number}
+}
+
+// foresee opens the file of the first of some visits, if that is another volume. It says where each search in it will begin.
+func (r *sealedReader) foresee(visits []*visit) {
+	volume := visits[0].place.Get().file
+	if visits[0].err != nil || volume == r.blob || !IsVolume(volume.Blob) {
+		return
+	}
+	r.open(volume)
+	file, foresees := storage.AsForeseer(r.file)
+	if !foresees {
+		return
+	}
+	var offsets []int64
+	for _, v := range visits {
+		at := v.place.Get()
+		if at.file != volume {
+			break
+		}
+		for in, i := spanOf(r.spans, at.bucket), 0; in.size > 0 && i < len(v.wishes); i++ {
+			share := float64(sortKeyOf(new(v.wishes[i].Get().tag)).hi) / (1 << 64)
+			offsets = append(offsets, in.offset+int64(share*float64(in.size)))
+		}
+	}
+	file.Foresee(offsets)
 }
 
 func (v *visit) make(r *sealedReader, found func(int, Finding)) {

@@ -53,28 +53,6 @@ func TestPaymentsGoOnBesideAnAbsentShardHoweverManyAreInDoubt(t *testing.T) {
 	s.expect(a.payWithoutThird(), protocol.InputAbsent)
 }
 
-// Bug 1168. The load is steady, and no retention is set.
-func TestOutcomesDoNotGrowWithoutABoundByDefault(t *testing.T) {
-	s := newStage(t)
-	a := s.open()
-	storedAfter := func(windows int) (bytes int64) {
-		for range windows {
-			for range 10 {
-				a.submit(a.payment(coins{s.coinAt(left)}, nil))
-			}
-			s.settle(a)
-			s.agreed += windowSeconds
-		}
-		for _, blob := range a.checkpoint().Blobs {
-			bytes += blob.Size
-		}
-		return bytes
-	}
-	if early, late := storedAfter(10), storedAfter(30); late > 2*early {
-		t.Errorf("a checkpoint has %d bytes after ten windows, and %d after forty", early, late)
-	}
-}
-
 // Bug 1389. A flood keeps the validator from reading for a second, while every group works.
 func TestAStarvedValidatorTellsNoHonestProviderToTryAgain(t *testing.T) {
 	r := newCluster(t)

@@ -1,4 +1,4 @@
-// Package archive moves a coordinator's volumes of old outcomes from its data directory to a folder on a cheaper file system.
+// Package archive moves a coordinator's volumes of old outcomes from its data directory to a folder on a cheaper file system, or to a bucket in object storage.
 //
 // A [Dir] shows both places as one directory. A volume that has moved leaves a stub, which holds its size. So:
 //
@@ -20,8 +20,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,14 +30,13 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/coordinator/outcome"
+	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 const (
 	// droppedSuffix marks the stub of a volume that has been removed, until the archive's file has been too.
 	droppedSuffix = ".dropped"
-	// probeName is written to the archive, to tell a fault of one file from a fault of all.
-	probeName = "probe" + storage.DraftSuffix
 	// patience is how long the archive may take to answer.
 	patience = timing.GiveUp
 	// maxFetchedBytes bounds the volumes that have come from peers and have yet to move. Beyond it, fetching another waits.
@@ -50,8 +47,9 @@ var errNoFolder = errors.New("none is set: name it with `kestrel archive`")
 
 // A Dir is a data directory, and the archive to which its volumes move. It is safe for concurrent use.
 type Dir struct {
-	storage.FS // the data directory
-	folder     string
+	storage.FS         // the data directory
+	folder     string  // or the name of the place in a bucket
+	bucket     *bucket // nil unless it is that
 	log        *slog.Logger
 	ctx        context.Context
 	patience   time.Duration
@@ -71,6 +69,20 @@ type Dir struct {
 // New returns the directory of a process that runs until ctx ends. With no folder, nothing moves, and any volume that has is away.
 func New(ctx context.Context, data storage.FS, folder string, log *slog.Logger) *Dir {
 	return &Dir{FS: data, folder: folder, log: log, ctx: ctx, patience: patience, maxFetched: maxFetchedBytes, fetched: map[string]int64{}}
+}
+
+// NewInBucket is [New] for a place like s3://BUCKET/PREFIX. If the options are of no use the archive is away, and the replica goes on without it.
+func NewInBucket(ctx context.Context, data storage.FS, place string, options store.S3Options, log *slog.Logger) *Dir {
+	objects, err := store.OpenBucket(place, options)
+	d := New(ctx, data, place, log).in(objects)
+	d.bucket.unusable = err
+	return d
+}
+
+func (d *Dir) in(objects store.Bucket) *Dir {
+	d.bucket = &bucket{ctx: d.ctx, objects: objects, progress: d.noteProgress}
+	d.bucket.windows = newWindows(d.bucket.fetch)
+	return d
 }
 
 // volumeNamed returns the volume that has a name, but not its size.
@@ -235,20 +247,7 @@ func ask[T any](d *Dir, call func() (T, error)) (none T, _ error) {
 	}
 }
 
-// blame says whether it is the archive or one of its files that has caused an error.
-func (d *Dir) blame(err error) error {
-	probe, probeErr := os.OpenFile(filepath.Join(d.folder, probeName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if probeErr == nil {
-		_, probeErr = probe.Write([]byte{0})
-		probeErr = errors.Join(probeErr, probe.Sync(), probe.Close())
-	}
-	if probeErr != nil {
-		return fmt.Errorf("%w: %w", storage.ErrAway, probeErr)
-	}
-	return fmt.Errorf("%w: %w", err, storage.ErrDamaged)
-}
-
-// A movedFile is a volume in the archive. It holds nothing open, so the archive can be mounted again at any time.
+// A movedFile is a volume in the archive.
 type movedFile struct {
 	dir      *Dir
 	name     string
@@ -258,23 +257,16 @@ type movedFile struct {
 
 func (f *movedFile) ReadAt(b []byte, offset int64) (int, error) {
 	size, uncached := len(b), f.uncached.Swap(false)
-	content, err := ask(f.dir, func() ([]byte, error) {
-		file, err := os.Open(filepath.Join(f.dir.folder, f.name))
-		if err != nil {
-			return nil, f.dir.blame(err)
-		}
-		defer file.Close()
-		if uncached {
-			storage.DropCache(file)
-		}
-		content := make([]byte, size)
-		n, err := file.ReadAt(content, offset)
-		if err != nil && (err != io.EOF || offset+int64(n) < f.size) {
-			return nil, f.dir.blame(fmt.Errorf("reading %s: %v", file.Name(), err))
-		}
-		return content[:n], err
-	})
+	shelf := f.dir.shelf()
+	content, err := ask(f.dir, func() ([]byte, error) { return shelf.read(f.name, f.size, offset, size, uncached) })
 	return copy(b, content), err
+}
+
+// Foresee implements [storage.Foreseer].
+func (f *movedFile) Foresee(offsets []int64) {
+	if f.dir.overdue.Load() == 0 {
+		f.dir.shelf().foresee(f.name, f.size, offsets)
+	}
 }
 
 var errMoved = errors.New("a volume in the archive cannot be changed")

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +23,7 @@ import (
 const (
 	// moveInterval is the time between looks for volumes to move, and at whether the archive answers.
 	moveInterval = timing.Settle
-	// moveBytesPerSecond spares the disk that has the log. It is 40 times the rate at which the peak makes volumes.
+	// moveBytesPerSecond spares the disk that has the log. It is nine times the rate at which 200,000 payments a second make volumes.
 	moveBytesPerSecond = 64 << 20
 	pieceBytes         = 1 << 20
 	// stuckAfter is how long a move may make no progress before that is reported. An archive can answer reads while its writes hang.
@@ -34,7 +33,7 @@ const (
 // Reconcile makes the stubs agree with the archive, if that answers. It comes before the directory is used.
 // A replica whose data directory is new thus finds its volumes again, and one whose archive is new knows that it must fetch them.
 func (d *Dir) Reconcile() error {
-	sizes, away := ask(d, func() (map[string]int64, error) { return d.listArchive(isVolume) })
+	sizes, away := ask(d, func() (map[string]int64, error) { return d.shelf().list(isVolume) })
 	if away != nil {
 		return nil
 	}
@@ -58,7 +57,7 @@ func (d *Dir) find() (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	sizes, err := d.listArchive(unknown)
+	sizes, err := d.shelf().list(unknown)
 	if err != nil {
 		return false, err
 	}
@@ -76,24 +75,6 @@ func (d *Dir) unknownVolumes() (func(name string) bool, error) {
 	return func(name string) bool {
 		return isVolume(name) && !has(name) && !has(name+storage.ArchivedSuffix) && !has(name+droppedSuffix)
 	}, err
-}
-
-// listArchive returns the size of each file that is wanted.
-func (d *Dir) listArchive(wanted func(name string) bool) (map[string]int64, error) {
-	entries, err := os.ReadDir(d.folder)
-	sizes := map[string]int64{}
-	for _, entry := range entries {
-		if wanted(entry.Name()) {
-			info, err := entry.Info()
-			if errors.Is(err, fs.ErrNotExist) { // whoever is copying has removed it
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			sizes[entry.Name()] = info.Size()
-		}
-	}
-	return sizes, err
 }
 
 func (d *Dir) writeStub(volume string, size int64) error {
@@ -153,7 +134,7 @@ func (d *Dir) Run(allowed func() bool) {
 				}
 				changed, err := d.find()
 				if err == nil && (changed || !synced) {
-					err = storage.SyncTrees(d.folder)
+					err = d.shelf().sync()
 				}
 				if synced = err == nil; synced && allowed() {
 					err = d.moveAll(limiter)
@@ -188,7 +169,7 @@ func (d *Dir) watch() error {
 	} else if d.folder == "" {
 		return nil
 	}
-	_, err := ask(d, func() (fs.FileInfo, error) { return os.Stat(d.folder) })
+	_, err := ask(d, func() (any, error) { return nil, d.shelf().check() })
 	return err
 }
 
@@ -199,23 +180,16 @@ func (d *Dir) moveAll(limiter *rate.Limiter) error {
 	if err != nil || len(work) == 0 {
 		return err
 	}
-	if _, err := os.Stat(d.folder); err != nil { // which opening would make, on the disk below a mount that is missing
-		return err
-	}
-	archive, err := storage.OpenDir(d.folder)
+	archive, err := d.shelf().open()
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	archive.Log, archive.Stopping = d.log, d.ctx.Done()
-	if err := storage.RemoveFiles(archive, func(name string) bool { return strings.HasSuffix(name, storage.DraftSuffix) }); err != nil {
-		return err
-	}
 	for _, name := range work { // first, since that makes room, and a volume that was dropped may have come back
 		if volume, dropped := strings.CutSuffix(name, droppedSuffix); dropped {
 			d.noteProgress()
 			if !slices.Contains(names, volume+storage.ArchivedSuffix) {
-				err = cmp.Or(err, unlessMissing(archive.Remove(volume)), archive.Sync())
+				err = cmp.Or(err, archive.remove(volume))
 			}
 			if err != nil {
 				return err
@@ -239,22 +213,16 @@ func unlessMissing(err error) error {
 }
 
 // move passes over a volume that has been removed meanwhile, or is damaged and so is yet to be mended.
-func (d *Dir) move(archive storage.FS, blob storage.Blob, limiter *rate.Limiter) (err error) {
+func (d *Dir) move(archive stock, blob storage.Blob, limiter *rate.Limiter) (err error) {
 	if blob.Size, err = d.sizeOf(blob.Name()); err != nil {
 		return unlessMissing(err)
 	}
-	if _, err := storage.StreamBlob(archive, blob.Label, func(out io.Writer) error {
+	if err := archive.write(blob, func(out io.Writer) error {
 		return storage.CopyBlob(pacedWriter{d, limiter, out}, d.FS, blob)
 	}); err != nil {
 		return storage.UnlessDamaged(err)
 	}
-	err = archive.Sync()
-	var reading storage.Inspection
-	for ended := false; !ended && err == nil; {
-		d.noteProgress()
-		ended, err = reading.Continue(archive, blob, pieceBytes)
-	}
-	if err != nil {
+	if err := archive.confirm(blob); err != nil {
 		return fmt.Errorf("reading back the copy in %s: %w", d.folder, err)
 	}
 	// A sweep may take the stub's draft, and the volume then moves again.

@@ -49,7 +49,7 @@ type Plan struct {
 	// The rest goes into the first version of the map.
 	ProviderLimit   int   // of the provider [DefaultName], in payments a second at each validator; 0: none
 	TrialDaySeconds int64 // see [clustermap.Map]
-	// RetentionSeconds lets a test begin with outcomes that are soon deleted. No command sets it.
+	// RetentionSeconds is how long outcomes are kept, or 0 for ever. It is not checked, so that a test can begin with outcomes that are soon deleted.
 	RetentionSeconds int64
 	// Level, if set, lets a test begin at the level at which an earlier release founded its clusters. No command sets it.
 	Level release.Level

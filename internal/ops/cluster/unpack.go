@@ -346,6 +346,7 @@ func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 }
 
 // giveArchive gives a new coordinator the folder that `kestrel restore fetch --archive` has filled for it, if that is here.
+// For one that `kestrel init` gave an archive, it makes the folder.
 func (u *Unpacking) giveArchive(node BundledNode, owner Owner) error {
 	if !node.New || !exists(filepath.Join(u.from, "nodes", node.Dir, archiveName)) {
 		return nil
@@ -356,8 +357,16 @@ func (u *Unpacking) giveArchive(node BundledNode, owner Owner) error {
 	}
 	bundle.RunAs(node.Node, node.generation)
 	path, err := bundle.ArchiveFolder(node.Node)
-	if info, absent := os.Lstat(path); err != nil || absent != nil || !info.IsDir() {
+	if err != nil || InBucket(path) {
 		return err
+	}
+	if !exists(bundle.nodeFile(node.Node, restoreName)) {
+		if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%w: mount the archive, and unpack again", err)
+		}
+	}
+	if info, absent := os.Lstat(path); absent != nil || !info.IsDir() {
+		return nil
 	}
 	archive, err := os.OpenRoot(filepath.Dir(path)) // so that no link leads out of it
 	if err != nil {

@@ -38,7 +38,7 @@ const clockSlack = time.Minute
 type Delivery struct {
 	Host string // or all, if it is empty
 	Out  string // by default, bundles/HOST beside the cluster file
-	// Archive, if set, is where coordinators' volumes go, in the place of their data directories.
+	// Archive, if set, is where coordinators' volumes go, in the place of their data directories. They reach a bucket only once the nodes run.
 	Archive string
 	Anchors [protocol.Sites]cluster.AnchorPlace
 }
@@ -216,7 +216,7 @@ func (f *fetching) copyCheckpoint(ctx context.Context, n *Fetched, files []backu
 	}
 	defer data.Close()
 	volumes := data
-	if f.Archive != "" && n.Node.Role == protocol.Coordinator {
+	if f.Archive != "" && !cluster.InBucket(f.Archive) && n.Node.Role == protocol.Coordinator {
 		if volumes, err = storage.OpenDir(n.draft.ArchiveFolderIn(f.Archive, n.Node)); err != nil {
 			return err
 		}
@@ -261,7 +261,9 @@ func (f *fetching) finish(ctx context.Context, n *Fetched) error {
 		err = n.draft.BundleAnchorPlace(n.Node, f.Anchors[n.Node.Site])
 	}
 	if err == nil && f.Archive != "" && n.Node.Role == protocol.Coordinator {
-		err = cmp.Or(storage.MakeDir(n.draft.ArchiveFolderIn(f.Archive, n.Node)), n.draft.SetArchive(n.Node, f.Archive))
+		if err = n.draft.SetArchive(n.Node, f.Archive); err == nil && !cluster.InBucket(f.Archive) {
+			err = storage.MakeDir(n.draft.ArchiveFolderIn(f.Archive, n.Node))
+		}
 	}
 	if err == nil && n.Empty {
 		err = os.RemoveAll(data)

@@ -26,7 +26,10 @@ func Identity(ctx context.Context, s Store) (string, error) {
 // Only returns a store that changes nothing, lists nothing and calls nothing missing, unless it has an identity.
 // It gives [ErrGone] meanwhile. An empty identity asks for none.
 func Only(s Store, identity string) Store {
-	if g, ok := s.(guarded); ok {
+	switch g := s.(type) {
+	case guarded:
+		return guarded{g.medium, identity}
+	case ranged:
 		return guarded{g.medium, identity}
 	}
 	return guarded{fixed{s}, identity}

@@ -30,6 +30,12 @@ type S3Options struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 }
 
+// S3OptionsOf returns the options in an environment's usual variables.
+func S3OptionsOf(getenv func(string) string) S3Options {
+	env := func(name string) string { return strings.TrimSpace(getenv(name)) }
+	return S3Options{env("AWS_ENDPOINT_URL"), env("AWS_REGION"), env("AWS_ACCESS_KEY_ID"), env("AWS_SECRET_ACCESS_KEY"), env("AWS_SESSION_TOKEN")}
+}
+
 // ErrKeysExpired is final for a process, which can read its environment only once.
 var ErrKeysExpired = errors.New("AWS_SESSION_TOKEN has expired, so run this again with new keys")
 
@@ -51,10 +57,10 @@ type s3 struct {
 	probed         atomic.Bool // it has refused to replace an object
 }
 
-func openS3(bucket, prefix string, o S3Options) (Store, error) {
+func openS3(bucket, prefix string, o S3Options) (Bucket, error) {
 	endpoint, err := url.Parse(strings.TrimSpace(o.Endpoint))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("an S3 store needs the address of its service, like https://s3.example: give it with --endpoint or AWS_ENDPOINT_URL")
+		return nil, errors.New("an S3 store needs the address of its service, like https://s3.example: set AWS_ENDPOINT_URL, or give a backup --endpoint")
 	}
 	if o.AccessKeyID == "" || o.SecretAccessKey == "" {
 		return nil, errors.New("an S3 store needs its keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
@@ -64,7 +70,7 @@ func openS3(bucket, prefix string, o S3Options) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.Proxy = nil
+	transport.Proxy, transport.MaxIdleConnsPerHost = nil, transport.MaxIdleConns // there is only one host
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(o.AccessKeyID, o.SecretAccessKey, o.SessionToken),
 		Secure: secure, Region: cmp.Or(o.Region, "us-east-1"), BucketLookup: minio.BucketLookupPath, MaxRetries: 3,
@@ -74,7 +80,45 @@ func openS3(bucket, prefix string, o S3Options) (Store, error) {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
-	return guarded{medium: fixed{&s3{client: client, bucket: bucket, prefix: path.Clean("/" + prefix)[1:]}}}, nil
+	s := &s3{client: client, bucket: bucket, prefix: path.Clean("/" + prefix)[1:]}
+	return ranged{guarded{medium: fixed{s}}, s}, nil
+}
+
+// A Bucket is a store in S3, which can also give a piece of an object.
+type Bucket interface {
+	Store
+	// GetRange returns fewer bytes than were asked for, or none, only if the object ends sooner.
+	GetRange(ctx context.Context, name string, offset, size int64) ([]byte, error)
+}
+
+// OpenBucket is [Open] for a place like s3://BUCKET/PREFIX.
+func OpenBucket(place string, options S3Options) (Bucket, error) {
+	u, err := parse(place)
+	if err != nil || u.Scheme != "s3" {
+		return nil, errors.New("that is not a place in a bucket: write s3://BUCKET/PREFIX")
+	}
+	return openS3(u.Host, u.Path, options)
+}
+
+type ranged struct {
+	guarded
+	s3 *s3
+}
+
+func (r ranged) GetRange(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+size-1); err != nil {
+		return nil, err
+	}
+	return call(ctx, r.medium, false, func(ctx context.Context, _ Store) ([]byte, error) {
+		content, err := r.s3.get(ctx, name, options)
+		if said, _ := errors.AsType[minio.ErrorResponse](err); said.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		} else if int64(len(content)) > size {
+			return nil, r.s3.explain(name, errors.New("this S3 service ignores ranges"))
+		}
+		return content, err
+	})
 }
 
 // oneHost refuses requests to any host but the one that the operator gave. The library picks its own for some well-known services.
@@ -145,7 +189,11 @@ func (s *s3) putIfAbsent(ctx context.Context, name string, content []byte) error
 }
 
 func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
-	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), minio.GetObjectOptions{})
+	return s.get(ctx, name, minio.GetObjectOptions{})
+}
+
+func (s *s3) get(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
+	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(name), options)
 	if err != nil {
 		return nil, s.explain(name, err)
 	}
