@@ -980,4 +980,4 @@ Three readers who wrote none of these changes judged them.
 | `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAClockThatIsBehindCallsNoLostPaymentExpired`, `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` | They were expected failures, and now take the step that their cure adds: the licence, a second build, the map's command, or the cluster's word on the time. | Each still asserts that its loss does not happen. The first two are no longer of a trial, which has no licence. verdict: awaited |
 | `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. verdict: awaited |
 | `TestOutcomesDoNotGrowWithoutABoundByDefault` | It was an expected failure, which showed that a coordinator with no retention keeps growing. It now shows that `init` founds no such cluster. | A coordinator that is told to keep outcomes must grow, so the cure is in `init`. verdict: awaited |
-| `initOn`, `TestInitExplainsItsFlags`, and the tests of anchors that found a real cluster | They give `init` a retention, which it now demands. | No assertion changed. verdict: awaited |
+| `TestInitFoundsACluster`, `TestInitMakesAProductionClusterChooseItsAnchors`, `initOn` | They give `init` a retention, which it now demands. | No assertion changed. verdict: awaited |
