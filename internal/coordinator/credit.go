@@ -11,7 +11,8 @@ import (
 // Credit bounds the payments that validators have let in and the leader has yet to start: those that are being verified, on their way,
 // or in the queue. The windows bound those that have started (package window). Whatever else is offered waits at the validators, unverified.
 //
-// The total is fixed, and no delay changes it. A payment returns its credit when it starts. Validators whose payments are not waiting
+// No delay shrinks the total. After a stall it has room for the backlog too, or the oldest payments, which come late from lost sites, would find the entrance shut.
+// A payment returns its credit when it starts. Validators whose payments are not waiting
 // hold none, so a lost site's share passes to the others at once. While nothing waits, each may use the whole total.
 // That lets them verify the backlog of a failover while the leader is being replaced.
 
@@ -45,7 +46,7 @@ type grant struct {
 
 // grantCredit renews every validator's limit. While the windows hold payments back, that is done as each batch leaves.
 func (in *intake) grantCredit() {
-	total := max(int(float64(in.queue.Expected())*timing.Stretch(creditTime, 2, in.idleTrip).Seconds()), creditWindows*in.Limits.LeastWindowBytes)
+	total := max(int(float64(in.queue.Expected())*timing.Stretch(creditTime, 2, in.idleTrip).Seconds()), creditWindows*in.Limits.LeastWindowBytes) + in.queue.Arrears()
 	queued := in.queue.Waiting(in.now, len(in.grants))
 	waiting := slices.Clone(queued)
 	if in.lineTime() > timing.Tick { // those that wait for the processor are unread, so we go by who has been sending

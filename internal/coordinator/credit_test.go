@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,17 @@ func TestTheQueueHoldsNoMoreThanTheCredit(t *testing.T) {
 	}
 	if total := int(rated * creditTime.Seconds()); in.queue.Bytes() > total*11/10 || in.queue.Bytes() < total*9/10 {
 		t.Errorf("%d bytes wait, and the credit is %d", in.queue.Bytes(), total)
+	}
+}
+
+func TestANewLeaderHasCreditBesideTheBacklogOfItsElection(t *testing.T) {
+	const usual = 1 << 20
+	in := intake{common: new(common), grants: make([]grant, 1)}
+	in.Limits.LeastWindowBytes, in.queue = 1<<10, window.New[*request](window.Config{LeastBytes: 1 << 10}, 0, window.Legacy{Usual: usual})
+	in.noteSent(0, &protocol.Submit{Sent: usual})
+	in.queue.AddFrom(0, 0, slices.Repeat([]queuedPayment{{Bytes: 1 << 10}}, usual>>10))
+	in.queue.Take(0, nil)
+	if in.grantCredit(); in.grants[0].limit < usual*5/4 {
+		t.Errorf("with a second of the load waiting, %d bytes more may come", in.grants[0].limit-usual)
 	}
 }

@@ -61,6 +61,9 @@ func (q *Queue[T]) steadyRoom(now time.Duration) int {
 	return int(gain * expected * min(now-q.startedAt, 2*timing.Tick).Seconds())
 }
 
+// Arrears returns by how many bytes the group has lately carried less than its usual load. That is at most a second of it, as for a new leader.
+func (q *Queue[T]) Arrears() int { return int(max(q.usual-q.carried, 0) * rateMemory.Seconds()) }
+
 func (p *path) overdue(a aims, now time.Duration) bool {
 	return p.flights > 0 && now-p.oldestAt > a.idle+slowestTrip
 }
