@@ -32,7 +32,7 @@ The model is harsher than the machines were, and we infer that they met the same
 
 | option | result |
 |---|---|
-| All of the rating from idle, and 1.5 times the expected load (the first commit of `steady.go`) | In the model a backlog went in 2.0 to 2.3 s. But a link that had thinned while it was idle was flooded, two leaders stepped down, and a third kept its place there. On a quiet machine with capped links, rounds after a failover took 200 to 250 ms and not 160, and the longest waits were 1.48, 2.11 and 1.50 s, against 1.42, 1.34 and 1.39. In the second of those a shard was led 180 ms late, and from another site. |
+| All of the rating from idle, and 1.5 times the expected load (0c8ec3a2) | In the model a backlog went in 2.0 to 2.3 s. But a link that had thinned while it was idle was flooded, two leaders stepped down, and a third kept its place there. On a quiet machine with capped links, rounds after a failover took 200 to 250 ms and not 160, and the longest waits were 1.48, 2.11 and 1.50 s, against 1.42, 1.34 and 1.39. In the second of those a shard was led 180 ms late, and from another site. |
 | Dropping what is presumed at the link's first lasting queue, for good | A few late heartbeats in a row left the group at half its load for over five seconds. |
 | Letting it grow whenever heartbeats show no queue | An old queue comes to pass for the way, and one of 190 ms stood on a thin link. It now grows only while a heartbeat takes no longer than an idle trip. |
 
@@ -51,7 +51,24 @@ We traced each new coordinator of `two-sites`, at 170,000 a second on a quiet ma
 
 1. **The entry that asks for that witness waited until the whole backlog had been read,** and so did the first batch. The server now reads what a candidate held a slice at a time, oldest first, and does all else in between.
 2. **A lost site's payment came back after the successor had confirmed it,** and then waited a further round for an entry. The leader now remembers such confirmations, and repeats them at once.
-3. Taking up 60,000 payments in doubt takes about 20 ms of processor time (`BenchmarkTakeOver`), which we left.
+3. **The backlog used up the credit,** and the entrance was then shut while the lost sites' payments came. The credit now grows by what the group has lately not carried of its usual load, which is a second's worth for a new leader.
+4. Taking up 60,000 payments in doubt takes about 20 ms of processor time (`BenchmarkTakeOver`), which we left.
+
+6874b52b then took turns with the same plus all of this page, on that machine. The changes were not timed apart. The host took a core from the first run before, and 0.6 from the first after. No answer was wrong.
+
+| ms | before | after |
+|---|---|---|
+| from leading to the first batch | 119, 61, 52 | 17, 14, 25 |
+| to the witness of the inherited batches | 148, 196, 169 | 135, 116, 129 |
+| from the fault until the backlog had gone | 1,882, 1,459, 1,436 | 1,255, 1,253, 1,247 |
+| the whole run's p99 | 1,434, 902, 890 | 864, 870, 864 |
+| **the longest wait** | 1,838, 1,094, 1,102 | **1,280, 1,249, 1,055** |
+| the first second from idle: p99; longest | 392, 387, 451; 440, 435, 492 | 382, 307, 381; 428, 345, 432 |
+
+**The longest wait is no better, and misses 0.9 s.** In the two slower runs after, some old payments first reached the leader about 800 and 900 ms after the fault, and in the quiet runs before about 700. We do not know whether the change made them later.
+One round still takes 200 to 240 ms shortly after the election, before and after, which we take for cold or full connections.
+
+In the simulator, with spread leaders, five coordinators, eight shards and no other trouble, the surviving validators' longest waits were 0.87 to 1.02 s in five losses of two sites. The last group was led at 0.50 to 0.61 s.
 
 ### The inquiry in the first entry was not built
 
@@ -62,7 +79,7 @@ It would save one round trip, for the payments that were in doubt. When leaders 
 - **Leading at once if the whole log is known to be committed** avoids the first difficulty. But the three survivors must have the same last entry, in every group.
 - **Sending the whole Prepare again,** from validators' copies, would save the second attempt after a "never". It is unsafe: the successor's guess at the owners may differ, and a hash could then go to no shard.
 
-The slowest payments were not in doubt. They came from lost sites, and first reached the leader over a second after the fault.
+The slowest payments that we traced were not in doubt. They came from lost sites, and first reached the leader 0.7 to 1.1 s after the fault.
 
 ## One shard among many
 
@@ -80,5 +97,6 @@ the step from idle had left a backlog, so the group had never learnt its usual l
 
 ## What stands in the way
 
+- The rule that opens a window by one batch's rate, from idle, may now be needless. We did not time the step without it.
 - Credit still shuts the entrance for all coordinators while one of them is slow, and not silent.
 - A leader's cost with 40 shards and 60 validators has not been measured on real processes. Its goroutine takes 1.8 µs a payment there, or 0.05 of a core at 25,000 a second, without its frames' system calls.
