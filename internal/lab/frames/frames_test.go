@@ -91,10 +91,6 @@ func (t trial) run(b *testing.B) {
 	for group := range uint16(t.links) {
 		from := protocol.Node{Role: protocol.Shard, Group: group}
 		ends := []protocol.Node{from, from.At(3)}
-		if *rival != "" {
-			sends = append(sends, rivalLink{b, c, from, ends[1], deliver}.open())
-			continue
-		}
 		for i, self := range ends {
 			links := must(transport.Open(transport.Config{
 				Cluster: c, Self: self, Credential: must(c.NodeCredential(self)), Peers: ends[i+1:], Deliver: deliver, Log: slog.New(slog.DiscardHandler),
@@ -136,9 +132,7 @@ func (t trial) run(b *testing.B) {
 
 	mu.Lock()
 	defer mu.Unlock()
-	if slices.Sort(delays); len(delays) == 0 {
-		delays = append(delays, time.Hour)
-	}
+	slices.Sort(delays)
 	for _, share := range []float64{50, 99, 99.9} {
 		b.ReportMetric(delays[int(share/100*float64(len(delays)))].Seconds()*1e3, fmt.Sprintf("p%g-ms", share))
 	}
