@@ -15,5 +15,8 @@ func KernelLacks() (lacks []string) {
 	if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(lossTimeout.Microseconds())) != nil {
 		lacks = append(lacks, "the short timeout for lost packets of Linux 6.15")
 	}
+	if !grantsPortBuffer(fd) {
+		lacks = append(lacks, "a net.core.rmem_max of 2 MiB, without which it takes no datagrams")
+	}
 	return lacks
 }

@@ -29,12 +29,12 @@ type leak struct {
 	found atomic.Bool
 }
 
-// count takes a stripe's reading.
-func (l *leak) count(s *stripe, r reading) {
+// count takes the reading of a stripe or an outlet, and brings its counts up to date.
+func (l *leak) count(counted *packets, r reading) {
 	if r.flowing {
-		l.fresh += resentWeight*int(r.packets.resent-s.counted.resent) - int(r.packets.sent-s.counted.sent)
+		l.fresh += resentWeight*int(r.packets.resent-counted.resent) - int(r.packets.sent-counted.sent)
 	}
-	s.counted = r.packets
+	*counted = r.packets
 }
 
 // judgeLeaks ends a look at all stripes.

@@ -30,7 +30,7 @@ func (p *leakyPath) until(limit time.Duration, perLook int, loss float64, flowin
 				r.packets.resent++
 			}
 		}
-		p.leaks[1].count(&p.stripe, r)
+		p.leaks[1].count(&p.stripe.counted, r)
 		p.judgeLeaks()
 	}
 	return took

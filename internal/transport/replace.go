@@ -10,6 +10,9 @@ import (
 // unstuck first. So a path that is only slow loses nothing, and one that heals is
 // used at once, and not when TCP next tries it. It reports whether any bytes are still to be acknowledged.
 func (l *link) watch() (awaiting bool) {
+	if o := l.outlet; o != nil {
+		l.transport.leaks[l.peer.Site].count(&o.counted, o.reading())
+	}
 	switch stuck := l.stuck(); {
 	case !stuck && l.stopReplacing != nil:
 		l.stopReplacing()
@@ -32,7 +35,7 @@ func (l *link) stuck() bool {
 		if r.unackBytes > 0 {
 			s.watched.Store(true)
 		}
-		l.transport.leaks[l.peer.Site].count(s, r)
+		l.transport.leaks[l.peer.Site].count(&s.counted, r)
 		l.transport.padding.note(r)
 		return r.stuck
 	})

@@ -12,3 +12,6 @@ func tuneListener(net.Listener) {}
 func probeWhileIdle(net.Conn)   {}
 
 func kernelGauge(net.Conn) reading { return reading{roomBytes: maxPieceBytes} }
+
+func tuneOutlet(*net.UDPConn)    {}
+func tunePort(*net.UDPConn) bool { return false }
