@@ -27,6 +27,7 @@ func (l *link) watch() (awaiting bool) {
 
 // stuck looks at the stripes that are in use, and also notes their lost packets and their queues.
 func (l *link) stuck() bool {
+	defer l.narrowing.judge(lanes[l.lane].maxStripes)
 	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool {
 		if !s.watched.Swap(false) {
 			return false
@@ -34,6 +35,9 @@ func (l *link) stuck() bool {
 		r := l.transport.gauge(s.socket.Conn)
 		if r.unackBytes > 0 {
 			s.watched.Store(true)
+		}
+		if l.narrowing.note(r, s.counted) {
+			r.flowing = false
 		}
 		l.transport.leaks[l.peer.Site].count(&s.counted, r)
 		l.transport.padding.note(r)
