@@ -139,12 +139,12 @@ func (o *outlet) returned() (blocks [][]byte) {
 	return o.sender.Returned()
 }
 
-// reading gives the counts by which leak.go judges a path.
+// reading gives the counts by which leak.go and overflow.go judge a path.
 func (o *outlet) reading() reading {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	sent, lost, queued := o.sender.Packets()
-	return reading{flowing: !queued, packets: packets{int32(sent), int32(lost)}}
+	return reading{flowing: !queued, packetBytes: datagram.MaxPacketBytes, packets: packets{int32(sent), int32(lost)}}
 }
 
 // sendReturned writes those blocks to the stripes, a piece at a time.

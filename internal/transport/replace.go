@@ -11,7 +11,9 @@ import (
 // used at once, and not when TCP next tries it. It reports whether any bytes are still to be acknowledged.
 func (l *link) watch() (awaiting bool) {
 	if o := l.outlet; o != nil {
-		l.transport.leaks[l.peer.Site].count(&o.counted, o.reading())
+		r := o.reading()
+		l.ceiling.noteSent(r, o.counted)
+		l.transport.leaks[l.peer.Site].count(&o.counted, r)
 	}
 	switch stuck := l.stuck(); {
 	case !stuck && l.stopReplacing != nil:
@@ -27,7 +29,7 @@ func (l *link) watch() (awaiting bool) {
 
 // stuck looks at the stripes that are in use, and also notes their lost packets and their queues.
 func (l *link) stuck() bool {
-	defer l.narrowing.judge(lanes[l.lane].maxStripes)
+	defer l.ceiling.judge()
 	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool {
 		if !s.watched.Swap(false) {
 			return false
@@ -36,7 +38,7 @@ func (l *link) stuck() bool {
 		if r.unackBytes > 0 {
 			s.watched.Store(true)
 		}
-		if l.narrowing.note(r, s.counted) {
+		if l.ceiling.note(r, s.counted) {
 			r.flowing = false
 		}
 		l.transport.leaks[l.peer.Site].count(&s.counted, r)
