@@ -165,3 +165,26 @@ func TestTheLogOutlastsTheAbsenceOfEverySecondOpinion(t *testing.T) {
 		})
 	}
 }
+
+// Bug 6700. Only c's checkpoint can mend the others, and they offer it none, so it must catch up by their logs.
+func TestFourReplicasThatLackFilesKeepTheLogThatTheFifthNeeds(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := foundGroup(t, seed, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
+			g.ownBytes = 2 << 10
+			g.start(g.nodes...)
+			g.Run(10 * time.Second)
+			g.crash(g.c)
+			for _, n := range []*node{g.a, g.b, g.d, g.e} {
+				lost := n.toy.own[0]
+				n.host.Disk.FS().Remove(lost.Name())
+				n.host.Do(func() { n.Refetch(lost) })
+			}
+			g.Run(3 * time.Second)
+			g.start(g.c)
+			g.await(2*time.Minute, "all to be whole", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.Sound() || n.Report().Damaged })
+			})
+		})
+	}
+}
