@@ -981,3 +981,4 @@ Three readers who wrote none of these changes judged them.
 | `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. verdict: awaited |
 | `TestOutcomesDoNotGrowWithoutABoundByDefault` | It was an expected failure, which showed that a coordinator with no retention keeps growing. It now shows that `init` founds no such cluster. | A coordinator that is told to keep outcomes must grow, so the cure is in `init`. verdict: awaited |
 | `TestInitFoundsACluster`, `TestInitMakesAProductionClusterChooseItsAnchors`, `initOn` | They give `init` a retention, which it now demands. | No assertion changed. verdict: awaited |
+| `checkCoins` of the simulator's restores | If its first mint expires, the operator expects the first issuer again. Ten that expire are a violation, where it used to try for ever. | The test was wrong: in seed 70899865515801 at 37a6f0a8 the log rightly still awaited a successor, and the manual has the operator repeat that command. Every check is kept. verdict: awaited |

@@ -139,6 +139,20 @@ func (d *disaster) checkRestored(ledger *restoring.Ledger) {
 	}
 }
 
+// mostExpiredMints is how often a mint after a restore is tried.
+const mostExpiredMints = 10
+
+// expectFirstIssuer is the operator's `issuer expect`. The logs may still await a successor to whom the authority coin never passed.
+func (r *run) expectFirstIssuer() {
+	t := *r.cluster.nodes[0].local.topology
+	t.Issuer, t.IssuerDate.Version = r.genesis.issuer, t.Goal.Number
+	for _, n := range r.cluster.nodes {
+		if n.local.topology = &t; t.Has(n.Node) {
+			n.Do(func() { n.Process().(mapUser).SetTopology(&t) })
+		}
+	}
+}
+
 // checkCoins takes how often the confirmed payments make each coin, less how often they spend it. It then mints with the authority coin that is left.
 func (r *run) checkCoins(coins map[money.Coin]int) {
 	byHash := map[protocol.Hash]money.Coin{}
@@ -156,7 +170,7 @@ func (r *run) checkCoins(coins map[money.Coin]int) {
 			authority = coin
 		}
 	}
-	g, outcome := r.genesis, check.TryAgain
+	g, outcome, expiries := r.genesis, check.TryAgain, 0
 	for p := newProvider(r); authority.Owner == g.issuer && outcome != check.Confirmed && len(r.result.Violations) == 0; {
 		mint := money.Payment{Network: g.network, Kind: money.Mint, Amount: 1, Inputs: []money.Coin{authority}, Outputs: []money.Output{authority.Output, authority.Output}}
 		mint.Outputs[1].Value = 1
@@ -168,6 +182,10 @@ func (r *run) checkCoins(coins map[money.Coin]int) {
 			value++
 		} else if outcome != check.Expired {
 			r.violate("a mint after the restore is %s", outcome)
+		} else if expiries++; expiries == 1 {
+			r.expectFirstIssuer()
+		} else if expiries == mostExpiredMints {
+			r.violate("%d mints after the restore have expired", expiries)
 		}
 	}
 	audits := insist(r, []int{0}, func(a *audit.Result) bool { return a != nil }, func(v *dispatch.Dispatcher, _ []int, reply func(int, *audit.Result)) {
