@@ -982,3 +982,6 @@ Three readers who wrote none of these changes judged them.
 | `TestOutcomesDoNotGrowWithoutABoundByDefault` | It was an expected failure, which showed that a coordinator with no retention keeps growing. It now shows that `init` founds no such cluster. | A coordinator that is told to keep outcomes must grow, so the cure is in `init`. verdict: awaited |
 | `TestInitFoundsACluster`, `TestInitMakesAProductionClusterChooseItsAnchors`, `initOn` | They give `init` a retention, which it now demands. | No assertion changed. verdict: awaited |
 | `checkCoins` of the simulator's restores | If its first mint expires, the operator expects the first issuer again. Ten that expire are a violation, where it used to try for ever. | The test was wrong: in seed 70899865515801 at 37a6f0a8 the log rightly still awaited a successor, and the manual has the operator repeat that command. Every check is kept. verdict: awaited |
+| `TestSecretsArePrivateAndNeverReplaced` | It gave a key the mode 0640, which is now accepted on purpose, and gives it 0604. | `TestASecretMayBeReadByItsGroupAndByNobodyElse` adds seven modes. verdict: awaited |
+| `fewestHosts`, which `TestTheSizingTableIsWhatInitChooses` and two others call | It calls `Need.FewestHosts` and `Need.Fit`, as `init` now does. | No assertion changed. verdict: awaited |
+| `TestDiagnosis` ("ranges are too large") | The warning has new words, since audits and moves now take a range in slices. | The same size of range, level and spare sites. verdict: awaited |

@@ -42,3 +42,13 @@ The last [outside check](../promises.md#what-the-latest-check-left-open) saw one
 
 Validators and coordinators now lengthen those three timeouts by [the round trip that a group's replicas measure](../one-verdict.md), and tell in their answers to probes. That is the least that any replica has,
 so a validator whose own links are slow still gives up after three seconds. The test with trips of 1.5 s must now pass. The tester's script was not run again, and the false "No majority" is still not traced.
+
+## 2027-01-10
+
+By reading, every false verdict that is left needs test payments that fail at four sites. Those were tried once, for two seconds, and a failover or a busy moment can take as long. Their failure is critical by itself.
+It also withdraws the excuse for silent replicas, and ends the status's wait for followers that have yet to apply the tests. With two sites lost, one such follower made two voters of three, and so "No majority".
+
+A status that would be critical now tests once more, if the first reports looked well, a group has a new leader, or a validator has confirmed payments meanwhile. A real outage that the reports show costs no more time, and a blocked way in an idle cluster two seconds more.
+`TestTestPaymentsThatFailOnceWhilePaymentsSettleAreRepeated` holds that. **The sightings themselves were not reproduced,** and tests that are late twice still give the false verdict.
+
+On 100 machines the cause was another: [the test payments took seconds to make](../the-large-size.md#the-status).

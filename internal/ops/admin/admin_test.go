@@ -76,6 +76,22 @@ func TestNodeThatIsCatchingUpIsHealthyButNotReady(t *testing.T) {
 	}
 }
 
+func TestACallerWithNoCertificateGetsOnlyTheHealthChecks(t *testing.T) {
+	address, config := serve(t, false), must(authority.Issue(protocol.Operator, "caller")).ClientConfigFor(self)
+	config.Certificates = nil
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: config}}
+	for request, want := range map[[2]string]int{
+		{"GET", "/healthz"}: http.StatusOK, {"HEAD", "/healthz"}: http.StatusOK, {"GET", "/readyz"}: http.StatusServiceUnavailable,
+		{"POST", "/healthz"}: http.StatusUnauthorized, {"GET", "/healthz/../status"}: http.StatusUnauthorized, {"GET", "/status"}: http.StatusUnauthorized,
+		{"GET", "/metrics"}: http.StatusUnauthorized, {"GET", "/map"}: http.StatusUnauthorized, {"POST", "/vouch"}: http.StatusUnauthorized,
+	} {
+		response := must(client.Do(must(http.NewRequest(request[0], "https://"+address+request[1], nil))))
+		if response.Body.Close(); response.StatusCode != want || !response.Close {
+			t.Errorf("%s got %d, and its connection was closed: %t", request, response.StatusCode, response.Close)
+		}
+	}
+}
+
 func TestMetricsCarryTheReport(t *testing.T) {
 	_, page := get(protocol.Operator, serve(t, true), "/metrics")
 	for _, want := range []string{

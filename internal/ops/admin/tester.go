@@ -32,12 +32,39 @@ type Tester struct {
 // Survey is [Client.Survey], and then adds to each validator's report what its test payments found. It is for one
 // goroutine at a time. The first validator at each site tries every coordinator with every shard, and the others try every coordinator with one.
 // Those try only the ways to the present leaders, so meanwhile the nodes ping the other replicas too.
+//
+// Tests that fail are repeated once, if they may only have met a failover or a busy moment. Providers' clients try again too.
 func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
-	m, reports, err := t.Client.Survey(ctx, timeout)
-	validators := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Validator == nil || !r.Ready })
-	if err != nil || len(validators) == 0 || time.Since(t.passedAt) < t.Every && m.Diagnose(reports).Settling {
-		return m, reports, err
+	m, before, err := t.Client.Survey(ctx, timeout)
+	seemedWell := err == nil && m.Diagnose(before).Settling
+	if err != nil || !slices.ContainsFunc(before, canTest) || time.Since(t.passedAt) < t.Every && seemedWell {
+		return m, before, err
 	}
+	m, after, err := t.testAll(ctx, before, timeout)
+	failed := slices.ContainsFunc(after, func(r health.Report) bool { return canTest(r) && len(r.Validator.Blocked) > 0 })
+	if err != nil || !failed || m.Diagnose(after).Settling || !seemedWell && !movedOn(before, after) {
+		return m, after, err
+	}
+	return t.testAll(ctx, after, timeout)
+}
+
+func canTest(r health.Report) bool { return r.Validator != nil && r.Ready }
+
+// movedOn reports whether a group has had a new leader between two surveys, or a validator has confirmed payments.
+func movedOn(before, after []health.Report) bool {
+	earlier := map[protocol.Node]health.Report{}
+	for _, r := range before {
+		earlier[r.Node] = r
+	}
+	return slices.ContainsFunc(after, func(r health.Report) bool {
+		was := earlier[r.Node]
+		return r.Leads() && !was.Leads() || r.Validator != nil && was.Validator != nil && r.Validator.Confirmed > was.Validator.Confirmed
+	})
+}
+
+// testAll has the nodes that gave some reports test and ping, and returns their next reports with what they found.
+func (t *Tester) testAll(ctx context.Context, reports []health.Report, timeout time.Duration) (m *clustermap.Map, _ []health.Report, err error) {
+	validators := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return !canTest(r) })
 	var testing sync.WaitGroup
 	var pings pings
 	testing.Go(func() { pings = t.pingAll(ctx, reports, timeout) })
@@ -55,6 +82,7 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		}
 		sites |= protocol.SetOf(r.Node.Site)
 		testing.Go(func() {
+			r.Validator.Shut = false
 			r.Validator.Blocked = t.test(limited, r, fmt.Sprintf("/test-payments?shards=%d&expiry=%d&trip=%dms", shards, expiry, trip.Milliseconds()))
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})

@@ -61,6 +61,32 @@ func TestAValidatorThatStopsDuringItsTestIsNotCalledBlocked(t *testing.T) {
 	}
 }
 
+// Bug 150. The first run of test payments is late, as in a failover, while the providers' payments settle.
+func TestTestPaymentsThatFailOnceWhilePaymentsSettleAreRepeated(t *testing.T) {
+	validator := protocol.Node{Role: protocol.Validator}
+	for name, c := range map[string]struct{ paying, failures, wantRuns, wantBlocked int }{
+		"late once": {1, 1, 2, 0}, "blocked": {1, 9, 2, 1}, "nothing settles": {0, 9, 1, 2},
+	} {
+		b := newBed(t)
+		var confirmed, runs atomic.Int64
+		port := Port{
+			Cluster: b.cluster, Credential: must(b.cluster.NodeCredential(validator)), Log: slog.New(slog.DiscardHandler),
+			Test: func(context.Context, int, int64) ([]string, bool) {
+				if runs.Add(1) > int64(c.failures) {
+					return nil, true
+				}
+				return []string{"no answer"}, true
+			},
+			Report: func() health.Report {
+				return health.Report{Node: validator, Ready: true, Validator: &health.Validator{Confirmed: uint64(confirmed.Add(int64(c.paying)))}}
+			},
+		}
+		if reports := testThrough(t, b, port); len(reports) != 1 || len(reports[0].Validator.Blocked) != c.wantBlocked || runs.Load() != int64(c.wantRuns) {
+			t.Errorf("%s: after %d runs the reports are %+v", name, runs.Load(), reports)
+		}
+	}
+}
+
 func TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var started atomic.Int64

@@ -83,7 +83,7 @@ func TestSecretsArePrivateAndNeverReplaced(t *testing.T) {
 	if got := must(ReadSigningKey(path)); got.Public() != key.Public() {
 		t.Errorf("read back key %s, want %s", got.Public(), key.Public())
 	}
-	os.Chmod(path, 0o640)
+	os.Chmod(path, 0o604)
 	_, err := ReadSigningKey(path)
 	expectError(t, err, "chmod 600 "+path)
 }

@@ -31,7 +31,8 @@ func WriteSecret(path string, secret []byte) error {
 	return nil
 }
 
-// ReadSecret reads a file, unless others than its owner could have done so too.
+// ReadSecret reads a file, unless others than its owner and its group could have done so too, or others than its owner
+// could have changed it. Kubernetes gives a mounted secret to a process by way of its group.
 func ReadSecret(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	var secret []byte
@@ -43,7 +44,7 @@ func ReadSecret(path string) ([]byte, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: copy this secret from where it was made", err)
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	if mode := info.Mode().Perm(); mode&0o037 != 0 {
 		return nil, fmt.Errorf("%s is a secret that other users can reach (mode %04o): run chmod 600 %[1]s", path, mode)
 	}
 	return secret, nil
