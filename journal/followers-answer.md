@@ -84,3 +84,29 @@ until the next comparison of digests, about a second later. And if it is the lea
 confirm the payment that spends it while the coordinator logs a rejection. Before, that payment was only wrongly rejected.
 Asking a second replica before each rejection would close this. It has not been built, and the
 [guarantees](../docs/guarantees.md#a-replica-whose-memory-is-wrong) state the limit.
+
+## Whether to bring it back, with two sites' word
+
+2027-01-10, once [witnesses testified on saving](testifying-early.md). **Not built.** It would save 8.5 ms of the mean floor, and most of that where payments are quickest already.
+
+A follower could now answer by the leader's rule: the entry is committed, and a replica at another site has had the same results. But a client believes only two sites,
+and the second's word must then travel to it. These are sums of one-way delays on the reference network, with leaders at c and each site's best choice of a second. We did not simulate them.
+
+| floor in ms, from site | a | b | c | d | e | mean |
+|---|---|---|---|---|---|---|
+| leaders answer, and a witness waits for the commit | 115 | 105 | 105 | 110 | 125 | 112 |
+| **leaders answer, and a witness testifies on saving** | 95 | 85 | 85 | 90 | 105 | **92** |
+| followers answer, at two sites | 90 | 80 | 65 | 85 | 97.5 | 83.5 |
+| followers answer, at one site, which gives up a promise | 65 | 65 | 45 | 70 | 72.5 | 63.5 |
+
+The furthest site would gain 7.5 ms and three others 5. For that, votes would flow at five sites in place of one, followers would testify to each other, and every coordinator's follower would hold questions and count votes.
+Last time that cost 3 µs a payment at the peak, without the questions. It would also need the coordinator's witness to testify on saving.
+
+### What the second site's word costs
+
+A trace at 1952eb96 had a mean of 11 ms, a median of 1 and a p99 of 63. Nearly all of that is geography.
+
+- **With gathered leaders the floor is 8 ms.** A provider at another site asks the leaders' site, whose word comes by the same way as the first. One at the leaders' site must wait 40 ms for the nearest other.
+  That fifth of the payments are the 63 ms, and their floor is still the lowest. The client already chooses by how late each validator's word has been.
+- **With spread leaders it is 19 ms,** since a client cannot know where a payment's coordinator is led. Asking two other sites would make it 13.5, and all four 8, for twice or four times the questions.
+  A question costs about 5 µs ([1600](bugs/1600-second-site-doubles-the-work.md)), so we left it.
