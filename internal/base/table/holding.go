@@ -145,7 +145,7 @@ func (t *Table[R]) Stage(h *Holding[R], i int) bool {
 
 // Resume holds a record again, in a table that was saved while it was held. It reports whether the table fits that.
 func (t *Table[R]) Resume(h *Holding[R], i int) bool {
-	s := search{part: t.partFor(&h.records[i]), key: Key(&h.records[i])}
+	s := search{part: &t.parts[t.PartOf(&h.records[i])], key: Key(&h.records[i])}
 	if h.state == locked {
 		t.makeRoom(&s)
 	}

@@ -13,7 +13,7 @@ func TestAFlippedPlaceLosesNoHoldUnnoticedWhenTheIndexIsBuiltAgain(t *testing.T)
 			h := table.open(all[:1], state)
 			holdAll(table, h, make([]uint32, 1))
 			h.places[0] ^= 1 << bit
-			p := table.partFor(&all[0])
+			p := &table.parts[table.PartOf(&all[0])]
 			if table.reindex(p, len(p.index.pages)+1); !table.Held(&all[0]) && !table.Damaged() {
 				t.Errorf("state %d, bit %d: the record is no longer held, and no damage is reported", state, bit)
 			}
