@@ -95,7 +95,7 @@ and the second's word must then travel to it. These are sums of one-way delays o
 | floor in ms, from site | a | b | c | d | e | mean |
 |---|---|---|---|---|---|---|
 | leaders answer, and a witness waits for the commit | 115 | 105 | 105 | 110 | 125 | 112 |
-| **leaders answer, and a witness testifies on saving** | 95 | 85 | 85 | 90 | 105 | **92** |
+| leaders answer, and witnesses testify on saving, as only the shards' do so far | 95 | 85 | 85 | 90 | 105 | 92 |
 | followers answer, at two sites | 90 | 80 | 65 | 85 | 97.5 | 83.5 |
 | followers answer, at one site, which gives up a promise | 65 | 65 | 45 | 70 | 72.5 | 63.5 |
 

@@ -15,8 +15,9 @@ A follower applies an entry *ahead* once it has saved and acknowledged it. The l
 | A testimony on an entry that is ahead names the entry's term, and only that term's leader hears it. | `witness/ahead.go`, `server.go` | `testimony-names-no-term`, `testimony-of-another-term-counts` |
 | If another position is committed in its place, all that is ahead is undone first. | `replica/ahead.go` | `entry-passes-for-its-replacement` |
 | No checkpoint is taken while anything is ahead. A digest that is taken ahead is kept back until its check is committed. | `replica/ahead.go` | `state-is-saved` |
-| Moves, turns, audits' markers, a rise of the level and refused entries wait for their commit. | `shard/ahead.go` | `of-a-move`, `of-a-turn`, `of-a-marker` |
+| Moves, audits' markers, a rise of the level and refused entries wait for their commit. | `shard/ahead.go` | `of-a-move`, `of-a-marker` |
 | A view is the same ahead as not. Nothing goes ahead until its cut is settled, and an undo is left out of it like any swap. | `shard/ahead.go` | `of-an-unsettled-cut`, `undo-spoils-the-view` |
+| An undo puts back the set, the batches, the horizons, the reservations, the turns and the record. | `shard/ahead.go` | `undo-keeps-a-turn` |
 | An undo that leaves another digest of the set, or meets a changed hash, condemns the replica. | `shard/ahead.go` | `undo-trusts-its-hashes` |
 
 Without the term, two followers' late testimonies on a replaced entry could outvote a sound leader, or bear out its successor's entry by chance.
@@ -31,9 +32,12 @@ Without the term, two followers' late testimonies on a replaced entry could outv
 | Log an inverse for every change. | Each new rule would need its inverse, on the hot path. Reasoned, not built. |
 | **Copy the small state before each entry, and list the swaps.** | Taken. The list points into the entry, and has one item for a run of shares. An undo frees every hash, reverses the swaps, and holds hashes again by the code that opens a checkpoint. |
 
-- **For a checkpoint, a follower stops going ahead,** and undoes only if the commits take over a round trip. The other followers testify meanwhile. At first it always undid, which is simpler, and the figures below are of that.
+- **For a checkpoint, a follower stops going ahead,** and undoes only if the commits take over 250 ms. The other followers testify meanwhile. At first it always undid, which is simpler, and the figures below are of that.
   But an undo searches again for every hash in flight, which we estimate at 50 ms every three seconds for a shard of 400 million coins.
 - **Nothing is undone at a change of term,** only when an entry is replaced. So a new leader has usually applied its backlog already.
+- **A follower that is ahead asks for no early commits.** In `BenchmarkLeaders`, set to level 3, 20,000 a second and a lead-in of 7 s, frames for a payment fell from 0.423 to 0.375, or from 0.585 to 0.497 with spread leaders.
+  The median moved by under 1 ms. The price is that the first entries which must wait, as after an audit's marker, learn of their commit from the leader. The figures below are from before this.
+- **Wallets' turns go ahead too.** No benchmark takes turns, but with many busy banks most entries would have one, and would have held up those behind them.
 - **A follower goes past a check of digests.** There is one each second, and the entries behind it would else wait as before, which is enough to set the slowest 1%.
 
 ## Figures
@@ -63,4 +67,5 @@ The simulator's `replace-saved-entries` cuts a shard's leader off with one follo
 
 ## What is left
 
-A coordinator's witness still waits 20 ms. With gathered leaders the votes came 21 ms sooner and payments 16, so we infer that its Admit now holds them up by about 5.
+A coordinator's witness still waits 20 ms, so with gathered leaders the floor is still 112 ms, as the simulator shows. The shard's path was the longer one only by its beats and its work.
+The votes came 21 ms sooner and payments 16, so we infer that its Admit now holds them up by about 5.

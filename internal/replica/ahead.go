@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -87,7 +88,7 @@ func (r *Replica) commitAhead(at storage.Position) (e aheadEntry, applied bool) 
 func (r *Replica) comeToRest() (atRest bool) {
 	a := &r.ahead
 	if a.restUntil == 0 {
-		a.restUntil = r.table.Now + r.RoundTrip()
+		a.restUntil = r.table.Now + timing.Stretch(timing.Repeat, 2, r.RoundTrip())
 	}
 	if len(a.entries) > 0 && r.table.Now < a.restUntil {
 		return false

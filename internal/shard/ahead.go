@@ -10,9 +10,9 @@ import (
 
 // This file lets a follower apply entries ahead of their commit, and undo them; see [statemachine.Undoer].
 //
-//   - An entry goes ahead only if it changes nothing but the set, the batches, the horizons, the reservations and the record.
-//     A snapshot has all of those but the set, which changes only by the swaps that are listed with it.
-//   - So the ranges, the turns, the level and the audit's number are always the committed ones.
+//   - An entry goes ahead only if it changes nothing but the set, the batches, the horizons, the reservations, the turns and the record.
+//     A snapshot has what it may change of those, apart from the set, which changes only by the swaps that are listed with it.
+//   - So the ranges, the level and the audit's number are always the committed ones.
 //   - So is the view. Nothing goes ahead until its cut is settled, and from then on every swap is left out of it, as is the undoing of one.
 //   - A report counts the coins of the committed state, and no checkpoint is taken of another.
 //   - The names of look-ups (reading.go) are not undone. A reading counts only beside the word of that term's leader, which shows the commit.
@@ -23,6 +23,7 @@ type snapshot struct {
 	groups   []group
 	open     []openBatch
 	reserved reservations
+	turns    turns // of the ranges that the entry has advances for, even if they had none
 	size     size
 	held     heldCount
 	digest   uint64 // of the set
@@ -46,15 +47,15 @@ func (s *Shard) ApplyAhead(encoded []byte, term uint64) bool {
 	if s.leader != nil || witness.Decode(encoded, e.code) != nil || !s.canUndo(&e) {
 		return false
 	}
-	s.ahead = append(s.ahead, s.snapshot())
+	s.ahead = append(s.ahead, s.snapshot(&e))
 	s.carryOutEntry(&e)
 	s.record.AppliedAhead(e.request, term)
 	return true
 }
 
-// canUndo reports whether an entry has only the orders of payments, and look-ups.
+// canUndo reports whether an entry has only the orders of payments, look-ups and advances.
 func (s *Shard) canUndo(e *entry) bool {
-	if e.request.Level != s.record.Level() || len(e.steps)+len(e.advances) > 0 || e.check(&s.ranges) != nil {
+	if e.request.Level != s.record.Level() || len(e.steps) > 0 || e.check(&s.ranges) != nil {
 		return false
 	}
 	return (s.view == nil || s.cutSettled()) && !slices.ContainsFunc(e.orders, s.passesMarker)
@@ -71,10 +72,14 @@ func (s *Shard) passesMarker(l logged) bool {
 	})
 }
 
-func (s *Shard) snapshot() snapshot {
+func (s *Shard) snapshot(e *entry) snapshot {
 	was := snapshot{
 		record: s.record.Snapshot(), groups: slices.Clone(s.groups), reserved: maps.Clone(s.reserved),
-		size: s.presentSize(), held: s.held, digest: s.set.Digest(),
+		size: s.presentSize(), held: s.held, digest: s.set.Digest(), turns: turns{},
+	}
+	for _, a := range e.advances {
+		r := s.Layout.RangeOfTurn(a.Key)
+		was.turns[r] = slices.Clone(s.turns[r])
 	}
 	for i := range was.groups {
 		g := &was.groups[i]
@@ -113,6 +118,7 @@ func (s *Shard) Undo() {
 		for _, made := range slices.Backward(later.swaps) {
 			s.reverse(made)
 		}
+		s.turns.restore(later.turns)
 	}
 	was := s.ahead[0]
 	s.ahead, s.groups, s.reserved, s.held = nil, was.groups, was.reserved, heldCount{}
@@ -155,6 +161,14 @@ func (s *Shard) reverse(made swap) {
 		}
 	}
 	s.leaveOutOfView(made.added, made.removed)
+}
+
+func (t turns) restore(was turns) {
+	for r, table := range was {
+		if t[r] = table; len(table) == 0 {
+			delete(t, r)
+		}
+	}
 }
 
 // A size is what a report says of the set.

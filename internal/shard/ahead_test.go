@@ -87,8 +87,9 @@ func (a *author) entry() []byte {
 	case 0:
 		order := &protocol.MoveOrder{Move: protocol.Move{Number: a.batch + 1, To: 1, Ranges: []uint16{0}}, Stage: protocol.Copying}
 		e.steps = []step{{from: protocol.Node{Role: protocol.Coordinator}, order: order}}
-	case 1:
-		q := question{Advance: turn.Advance{Key: turn.Key{byte(a.Uint32())}, To: turn.Turn{Epoch: 1, Number: 1}}}
+	case 1, 2, 3, 4, 5, 6, 7, 8:
+		n := a.Uint64N(3)
+		q := question{Advance: turn.Advance{Key: turn.Key{byte(a.IntN(6))}, From: turn.Turn{Epoch: min(n, 1), Number: n}, To: turn.Turn{Epoch: 1, Number: n + 1}}}
 		e.asked = []asked{{q, guard.Deep(&q)}}
 	}
 	return witness.Encode(0, e.code)
