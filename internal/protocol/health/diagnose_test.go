@@ -115,7 +115,7 @@ func TestDiagnosis(t *testing.T) {
 			Degraded, 1, "No other site has yet confirmed the state of shard-0-d."},
 		{"an entry is refused", func(s scene) { s["shard-0-a"].RefusedEntries = 1 }, Critical, 2, "An entry in the log of shard-0-a failed its check, and was refused."},
 		{"ranges have no owner", func(s scene) { s["shard-1-b"].Shard.Ranges = 0 }, Critical, stopped, "The shards in the map own 8 of 16 ranges of coins."},
-		{"ranges are too large", func(s scene) { s["shard-1-b"].Shard.Coins = 8e6 }, Degraded, 2, "The ranges of shard-1 are too large for audits and moves."},
+		{"ranges are too large", func(s scene) { s["shard-1-b"].Shard.Coins = 8e6 }, Degraded, 2, "The ranges of shard-1 are so large that each holds up payments as it grows."},
 		{"one site refuses", func(s scene) { s["validator-0-a"].Validator.RefusingMS = 3000 }, Degraded, 2, "Payments are not being confirmed at validator-0-a."},
 		{"two sites refuse", func(s scene) {
 			s.lose("validator-0-c")

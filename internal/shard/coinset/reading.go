@@ -8,6 +8,15 @@ import (
 // readingSlice is how many coins one step of a [Reading] passes on. Each takes about 20 ns.
 const readingSlice = 32 << 10
 
+// PartEnd is a place after all of a part's coins.
+const PartEnd = table.Absent
+
+// Below returns a slice of a part's coins from before a place, and the place before which to go on, or 0. From [PartEnd] on,
+// the slices hold every coin that stays in the part meanwhile, and some twice. Unlike a [Reading], that need not be ended.
+func (s *Set) Below(part int, before uint32) ([]protocol.Hash, uint32) {
+	return s.coins.Below(part, before, readingSlice/2)
+}
+
 // A Reading passes on a part's coins a slice at a time, while the part goes on changing.
 // At its end, the coins that it has added, without those that it has erased, are the part as it then is.
 type Reading struct {
