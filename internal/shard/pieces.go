@@ -23,23 +23,11 @@ type sorter struct {
 type sortedPart struct {
 	reading *coinset.Reading // nil once the pieces are whole
 	pieces  [protocol.Pieces]undo
-	mask    int           // see pieceMask
 	asker   protocol.Node // the last, who is answered then
 	ask     protocol.ViewAsk
 }
 
-func (p *sortedPart) pieceOf(h *protocol.Hash) *undo { return &p.pieces[h.Piece()&p.mask] }
-
-// pieceMask has a part sorted into no more pieces than its replies need, which takes half as long. The rest stay empty.
-// It goes by the part's size in the view, so it is the same for every copy.
-func pieceMask(c *cuts, part int) int {
-	u := &c.view.undo[part]
-	bytes, mask := c.set.PartLen(part)*protocol.HashBytes+len(u.removed)-len(u.added), 0
-	for ; bytes > c.Limits.ViewPartBytes/8 && mask < protocol.Pieces-1; bytes /= 2 {
-		mask = mask>>1 | protocol.Pieces/2
-	}
-	return mask
-}
+func (p *sortedPart) pieceOf(h *protocol.Hash) *undo { return &p.pieces[h.Piece()] }
 
 func (p *sortedPart) plus(hashes []protocol.Hash) {
 	for i, key := range table.Keys(hashes) {
@@ -90,7 +78,7 @@ func (s *sorter) sort(c *cuts, from protocol.Node, ask protocol.ViewAsk) {
 	if last := len(s.spare) - 1; last >= 0 {
 		p, s.spare = s.spare[last], s.spare[:last]
 	}
-	p.asker, p.ask, p.mask = from, ask, pieceMask(c, ask.From)
+	p.asker, p.ask = from, ask
 	for i := range p.pieces {
 		u := &p.pieces[i]
 		*u = undo{removed: u.removed[:0], added: u.added[:0]}
@@ -130,10 +118,7 @@ func (s *sorter) readPieces(c *cuts, reply *protocol.View, g *gathering) bool {
 	if at < 0 || s.parts[at].reading != nil {
 		return false
 	}
-	for most := g.bytes + max(c.Limits.ViewPartBytes/2, 1); reply.NextPiece < protocol.Pieces; reply.NextPiece++ {
-		if g.bytes >= most && reply.NextPiece&^s.parts[at].mask == 0 {
-			break
-		}
+	for most := g.bytes + max(c.Limits.ViewPartBytes/2, 1); reply.NextPiece < protocol.Pieces && g.bytes < most; reply.NextPiece++ {
 		g.add(&s.parts[at].pieces[reply.NextPiece])
 	}
 	if reply.NextPiece == protocol.Pieces {
