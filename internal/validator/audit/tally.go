@@ -15,8 +15,8 @@ import (
 const (
 	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves a link of 1 Gbit/s some room for payments.
 	// Four sites then read 100 million coins twice in 13 s. A replica on the validator's own host is read
-	// besideFactor times as fast, which takes about a third of its loop.
-	viewBytesPerSecond, besideFactor = 120 << 20, 3
+	// besideFactor times as fast, which takes about two thirds of its loop, or busyFactor times while there are payments.
+	viewBytesPerSecond, besideFactor, busyFactor = 120 << 20, 4, 2
 	// While payments take over latePayment, reading is slower by yieldFactor. But a job that would then take over
 	// longestRead does not yield: a shard keeps its view only for so many payments, and at the peak some are always late.
 	latePayment, yieldFactor, longestRead = timing.Failover / 2, 4, 30 * time.Second
@@ -38,13 +38,13 @@ type tallier struct {
 	// One on this host gets a read from every job, so that it need not wait while its answers travel.
 	freeAt []time.Duration
 
-	yieldsUntil time.Duration
+	busyUntil, yieldsUntil time.Duration
 }
 
 // NoteWait is told how long the validator's oldest payment has waited. A backlog needs the cores and links that reading takes.
 func (a *Auditor) NoteWait(wait time.Duration) {
-	if wait > latePayment {
-		a.yieldsUntil = a.env.Now() + timing.Failover
+	if a.busyUntil = a.env.Now() + timing.Failover; wait > latePayment {
+		a.yieldsUntil = a.busyUntil
 	}
 }
 
@@ -159,6 +159,8 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 			allowedAt, cost := &a.allowedAt[j.Shard], time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
 			if now < a.yieldsUntil && j.onSchedule(now) {
 				cost *= yieldFactor
+			} else if j.beside && now < a.busyUntil && j.onSchedule(now) {
+				cost /= busyFactor
 			} else if j.beside {
 				cost /= besideFactor
 			}
