@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// amongManyShards offers 5,000 payments a second, each of which touches four of 25 shards, as far as half a second's credit goes. Every shard's votes take 120 ms longer
+// amongManyShards offers 5,000 payments a second, each of which touches four of the shards, as far as half a second's credit goes. Every shard's votes take 120 ms longer
 // than the log, for the way. After five seconds, the first shard takes as long over a flight as slow says, and does one at a time.
 // It returns the longest wait before a payment started, by whether it touches that shard, and the most of that shard's payments that waited.
-func amongManyShards(slow func(since time.Duration, payments int) time.Duration) (longest [2]time.Duration, mostWaiting int) {
-	const shards, perTick, idle, begins, slowsAt = 25, 100, 50 * ms, time.Minute, time.Minute + 5*time.Second
+func amongManyShards(shards int, slow func(since time.Duration, payments int) time.Duration) (longest [2]time.Duration, mostWaiting int) {
+	const perTick, idle, begins, slowsAt = 100, 50 * ms, time.Minute, time.Minute + 5*time.Second
 	const rated = perTick * paymentBytes * int(time.Second/tick)
 	type item struct {
 		dueAt time.Duration
@@ -41,7 +41,7 @@ func amongManyShards(slow func(since time.Duration, payments int) time.Duration)
 			q.AddFrom(0, nextDue, due)
 		}
 		started := q.Take(now, nil)
-		var byShard [shards]int
+		byShard := make([]int, shards)
 		for _, p := range started {
 			touches := int(p.paths & Shard(0) / Shard(0))
 			longest[touches] = max(longest[touches], now-p.dueAt)
@@ -63,24 +63,28 @@ func amongManyShards(slow func(since time.Duration, payments int) time.Duration)
 	return longest, mostWaiting
 }
 
-// The shard is usually sent about 750 payments a second.
+// The shard is usually sent about 750 payments a second if it is one of 25. One of eight gets 2,070, so what may wait for it is more than the credit.
 func TestOneShardOfManyHoldsUpOnlyItsOwnPayments(t *testing.T) {
 	for name, c := range map[string]struct {
-		slow    func(since time.Duration, payments int) time.Duration
-		mostOwn time.Duration
+		shards, mostWaiting int
+		slow                func(since time.Duration, payments int) time.Duration
+		mostOwn             time.Duration
 	}{
-		"it is well": {func(time.Duration, int) time.Duration { return 0 }, 0},
-		"it has no leader for 0.9 s in every 5": {func(since time.Duration, _ int) time.Duration {
+		"it is well": {25, 1500, func(time.Duration, int) time.Duration { return 0 }, 0},
+		"it has no leader for 0.9 s in every 5": {25, 1500, func(since time.Duration, _ int) time.Duration {
 			return max(900*ms-since%(5*time.Second), 0)
 		}, 600 * ms},
-		"it carries two thirds of its load": {func(_ time.Duration, payments int) time.Duration {
+		"it carries two thirds of its load": {25, 1500, func(_ time.Duration, payments int) time.Duration {
 			return time.Duration(payments) * time.Second / 500
 		}, 4 * time.Second},
+		"so does one of eight": {8, 4000, func(_ time.Duration, payments int) time.Duration {
+			return time.Duration(payments) * time.Second / 1380
+		}, 4 * time.Second},
 	} {
-		longest, waiting := amongManyShards(c.slow)
+		longest, waiting := amongManyShards(c.shards, c.slow)
 		t.Logf("%s: other payments waited up to %v and its own %v; at most %d waited", name, longest[0], longest[1], waiting)
-		if longest[0] > 2*tick || longest[1] > c.mostOwn || waiting > 1500 {
-			t.Errorf("%s: want at most %v, %v and 1,500", name, 2*tick, c.mostOwn)
+		if longest[0] > 2*tick || longest[1] > c.mostOwn || waiting > c.mostWaiting {
+			t.Errorf("%s: want at most %v, %v and %d", name, 2*tick, c.mostOwn, c.mostWaiting)
 		}
 	}
 }
