@@ -1,6 +1,6 @@
 # Ten thousand providers
 
-10 January 2027, after a3b41ce9. Current.
+10 January 2027, after a3b41ce9. Current, as [the second round](many-providers-under-load.md) amends it.
 
 ## The problem
 
