@@ -41,3 +41,16 @@ A sixth, at 200 a second with a million coins, had its base in 8.3 s, was at mos
 Three runs at the peak (`--rate 170000 --duration 30s`) had 32 threads without IFMA, of which 6.1, 10.5 and 7.4 were stolen. They confirmed 170,000, 145,000 and 170,000 a second,
 with a p99 of 1.4, 12.1 and 0.9 s. Each base replayed and balanced, and no answer was wrong. That misses the p99 of 0.4 s.
 No run lacked a backup, so they do not show how much of it the backup caused. Nothing has been measured with checkpoints of gigabytes.
+
+## A million payments a second
+
+2027-01-10. The logs then grow by about 160 MB a second, scaling from the figure at 170,000, which is up to 20 MB for each of eight shards. Each group had its own worker already, but that fetched a run, had it confirmed and wrote it, in turn.
+It now fetches on while up to four runs are written, and lists them in order. This is the worst lag in 100 s, on a fake clock, with sites 60 ms away that send 100 MB a second, and a store that takes 240 ms for a run.
+
+| one log, in MB a second | 12 | 16 | 21 | 28 | 42 |
+|---|---|---|---|---|---|
+| one step at a time | 2.4 s | 2.8 s | 19 s | 45 s | 70 s |
+| writes beside the fetches | 2.2 s | 2.4 s | 2.2 s | 2.7 s | 24 s |
+
+The limit is now about 37 MB a second for each group: a run's two requests still wait for each other. Several processes would need several writers of one index, and 160 MB a second should fit one host.
+**No real backup has run at that rate,** so its processor time and its cost to the replicas are not measured. A base of 8 billion coins takes over two hours at the default limit on copying.

@@ -6,3 +6,6 @@ Open. 2027-01-10. Found by reading, while building [turns](../one-fence.md).
 - **A copy that an earlier release runs** takes no turns. It goes stale only if it finds the two last marks, which the cluster keeps for as long as it keeps outcomes, and for which it looks back 35 days. Before any copy is converted, all the limits of [marks](../wallet-marks.md) hold.
 - **Two copies of one running machine** that draw the same random bytes make the same turns. They send the same payments, but each reports the sale.
 - **One provider can fill a shard's 65,536 turns,** at the price of ten questions each. Stores that have one go on, and new ones at that shard cannot pay or sell until a shard is added. A quota for each provider would need shards to know whose each key is.
+
+We looked again for a cure of the first. Such a copy has the bytes, and gets the answers, of a store whose last turn was the restored one. Only its owner's word could tell them apart.
+To demand that would stop every store that gave no claims after each restore, to guard against an old copy that is started before the latest. We did not build it.

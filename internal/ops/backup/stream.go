@@ -28,6 +28,9 @@ const (
 	shunTime = time.Minute
 	// unreachedTime is how long a replica may give no answer before the status names it.
 	unreachedTime = time.Minute
+	// A step fetches up to maxStepRuns, one after another, and writes up to maxRunsAtOnce meanwhile.
+	maxStepRuns   = 16
+	maxRunsAtOnce = 4
 	// maxGoals bounds those that a stream keeps. Once it has so many, each new one takes the place of the last.
 	maxGoals = 64
 )
@@ -251,7 +254,7 @@ func ascending(replicas []replica, of func(replica) uint64) (values []uint64) {
 	return values
 }
 
-// step stores one run, and reports whether there is more to store now. It goes by no one replica's word of where the log begins or ends.
+// step stores some runs, and reports whether there is more to store now. It goes by no one replica's word of where the log begins or ends.
 func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err error) {
 	replicas := st.answering()
 	if len(replicas) < 2 {
@@ -268,22 +271,55 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 	if len(state.Runs) >= maxUnlistedRuns {
 		return false, nil
 	}
-	if log.Last.Index < through {
-		run, content, err := st.fetch(ctx, replicas, log, through)
-		if err != nil && outOfPatience && log.Last.Index < start && len(replicas) >= protocol.Majority {
-			st.begin(start)
-			return true, nil
-		} else if err != nil {
-			return false, err
-		}
-		if run.Object, err = st.putObject(ctx, state.Number, content); err != nil {
-			return false, err
-		}
-		log = Log{Last: run.Last, Run: run.Object.Sum}
-		st.locked(func() { st.next.Runs, st.next.Logs[st.group] = append(st.next.Runs, run), log })
+	runs, err := st.copyRuns(ctx, replicas, log, through)
+	switch {
+	case runs > 0: // the next step meets any error again
+		return runs > 1 || err != nil || st.state().Logs[st.group].Last.Index < through, nil
+	case err == nil:
+		st.reach(log.Last.Index)
+	case ctx.Err() == nil && outOfPatience && log.Last.Index < start && len(replicas) >= protocol.Majority:
+		st.begin(start)
+		return true, nil
 	}
-	st.reach(log.Last.Index)
-	return log.Last.Index < through, nil
+	return false, err
+}
+
+// copyRuns fetches each run while the ones before it are being written, since a write takes longest. It lists them in order, and
+// returns how many it has listed. A write fails only as the backup ends.
+func (st *stream) copyRuns(ctx context.Context, replicas []replica, log Log, through uint64) (listed int, err error) {
+	type write struct {
+		Run
+		done chan error
+	}
+	writes := make(chan *write, maxRunsAtOnce-2) // beside the one that is awaited, and the one that waits for room here
+	go func() {
+		defer close(writes)
+		for runs := 0; runs < maxStepRuns && log.Last.Index < through; runs++ {
+			w := &write{done: make(chan error, 1)}
+			var content []byte
+			if w.Run, content, err = st.fetch(ctx, replicas, log, through); err != nil {
+				return
+			}
+			log = Log{Last: w.Last, Run: sha256.Sum256(content)}
+			go func() {
+				var err error
+				w.Object, err = st.putObject(ctx, st.state().Number, content)
+				w.done <- err
+			}()
+			writes <- w
+		}
+	}()
+	var failed error
+	for w := range writes {
+		if failed = cmp.Or(failed, <-w.done); failed == nil {
+			st.locked(func() {
+				st.next.Runs, st.next.Logs[st.group] = append(st.next.Runs, w.Run), Log{Last: w.Last, Run: w.Object.Sum}
+			})
+			st.reach(w.Last.Index)
+			listed++
+		}
+	}
+	return listed, cmp.Or(err, failed)
 }
 
 // addGoal notes where the replicas' latest answers say that the log ends.
