@@ -36,23 +36,37 @@ func TestOnlyTimeWithoutACoreMakesALoopSlow(t *testing.T) {
 
 func TestAMachineIsFullWhileHardlyACoreIsIdle(t *testing.T) {
 	var now, idle time.Duration
-	g := gauge{used: func() time.Duration { return now }, idle: func() (time.Duration, bool) { return idle, true }}
+	g := gauge{used: func() time.Duration { return now }, times: func() (coreTimes, bool) { return coreTimes{idle: idle}, true }}
 	for _, cores := range []float64{3, 0.1, 1} {
-		now, idle = now+idlePeriod, idle+time.Duration(cores*float64(idlePeriod))
+		now, idle = now+coresPeriod, idle+time.Duration(cores*float64(coresPeriod))
 		if g.worked(now, now); g.load(now).MachineFull != (cores < 1) {
 			t.Errorf("with %v idle cores, its load is %+v", cores, g.load(now))
 		}
 	}
 }
 
+func TestOnlyAHostThatTakesMoreThanUsualMakesAMachineSlow(t *testing.T) {
+	var now time.Duration
+	var times coreTimes
+	g := gauge{used: func() time.Duration { return now }, times: func() (coreTimes, bool) { return times, true }}
+	for _, c := range []struct{ busy, stolen, want float64 }{{3, 1.5, 0}, {2.5, 4.2, 0.375}, {0.05, 0.2, 0}} {
+		now += coresPeriod
+		times.busy += time.Duration(c.busy * float64(coresPeriod))
+		times.stolen += time.Duration(c.stolen * float64(coresPeriod))
+		if g.worked(now, now); math.Abs(g.load(now).Stolen-c.want) > 0.01 {
+			t.Errorf("with %v cores busy and %v stolen, its load is %+v", c.busy, c.stolen, g.load(now))
+		}
+	}
+}
+
 func TestCoresAreSpareFromHalfIdleDownToAQuarter(t *testing.T) {
 	now, idle := time.Duration(0), time.Hour
-	g := gauge{used: func() time.Duration { return now }, idle: func() (time.Duration, bool) { return idle, true }, cores: 4}
+	g := gauge{used: func() time.Duration { return now }, times: func() (coreTimes, bool) { return coreTimes{idle: idle}, true }, cores: 4}
 	for i, step := range []struct {
 		idleCores float64
 		want      bool
 	}{{4, false}, {1.5, false}, {2.5, true}, {1.5, true}, {0.9, false}, {1.5, false}} {
-		now, idle = now+idlePeriod, idle+time.Duration(step.idleCores*float64(idlePeriod))
+		now, idle = now+coresPeriod, idle+time.Duration(step.idleCores*float64(coresPeriod))
 		if g.worked(now, now); g.load(now).CoresSpare != step.want {
 			t.Errorf("step %d has %+v", i, g.load(now))
 		}

@@ -18,6 +18,8 @@ type Load struct {
 	Speed float64
 	// Stopped is the share of that speed which the node's few worst stops have lately cost besides.
 	Stopped float64
+	// Stolen is the share of that speed which the machine's host has lately cost besides, beyond what shared hosts usually take.
+	Stolen float64
 	// MachineFull says that hardly a core has been idle, so that the node's speed would fall if it had more to do.
 	MachineFull bool
 	// CoresSpare says that so many have been idle that the node may spend some on shorter waits.

@@ -39,6 +39,8 @@ const (
 	clearGain, slightGain = 1.3, 1.15
 	// A slow replica with less to do than busyShare delays payments less than a hand-over would.
 	busyShare = 1.0 / 3
+	// A host takes its share in small pieces, which delay nothing until the work fills more than fullShare of the time.
+	fullShare = 3.0 / 4
 	// A leader has about leadersWork times a follower's work.
 	leadersWork = 3
 	steadySpan  = timing.GiveUp
@@ -50,8 +52,9 @@ const (
 // sample is called at each tick.
 func (s *speed) sample(v *Input) {
 	present, share, passed := v.Load.Speed, v.Load.Busy, v.Now-s.at
+	kept := keptSpeed(v)
 	if s.steady == 0 {
-		s.steady = present
+		s.steady = kept
 	}
 	if s.ledSlowly && !v.Own.Leads {
 		if v.Now > s.heldUntil+longestHold {
@@ -65,15 +68,18 @@ func (s *speed) sample(v *Input) {
 		s.heldUntil, s.slowTerms = 0, 0
 	}
 	if v.Now >= s.heldUntil {
-		s.steady += (present - s.steady) * min(float64(passed)/float64(steadySpan), 1)
+		s.steady += (kept - s.steady) * min(float64(passed)/float64(steadySpan), 1)
 	}
-	s.steady, s.at = min(s.steady, present), v.Now
+	s.steady, s.at = min(s.steady, kept), v.Now
 	if !v.Own.Leads {
 		share *= leadersWork
 	}
 	busy := share > busyShare
 	if busy {
 		s.busyAt = v.Now
+	}
+	if share > fullShare {
+		present = kept
 	}
 	withStops := present * (1 - v.Load.Stopped)
 	s.lags = isOutpaced(v, clearGain*withStops) || busy && isOutpaced(v, slightGain*withStops)
@@ -88,6 +94,9 @@ func (s *speed) sample(v *Input) {
 	s.slow = s.outpacedFor == peers.CalmInterval || stillSlow
 	s.ledSlowly = s.slow && v.Own.Leads
 }
+
+// keptSpeed returns our speed, less what the machine's host takes.
+func keptSpeed(v *Input) float64 { return v.Load.Speed * (1 - v.Load.Stolen) }
 
 // told returns [peers.Leadership.Speed].
 func (s *speed) told(v *Input) int {

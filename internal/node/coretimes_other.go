@@ -1,0 +1,5 @@
+//go:build !linux
+
+package node
+
+func readCoreTimes() (t coreTimes, known bool) { return t, false }
