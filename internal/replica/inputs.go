@@ -31,6 +31,7 @@ type raftInput struct{ r *Replica }
 func (in raftInput) Proof() peers.Rejoin  { return in.r.self.Rejoin }
 func (in raftInput) HasLeader() bool      { return in.r.self.HasLeader }
 func (in raftInput) Doubts() bool         { return in.r.leadership.Doubts() }
+func (in raftInput) HoldsBack() bool      { return in.r.leadership.HoldsBack() }
 func (in raftInput) Whole() bool          { return in.r.self.Whole }
 func (in raftInput) Slack() time.Duration { return in.r.slack() }
 

@@ -14,6 +14,7 @@ func (proof) HasLeader() bool       { return false }
 func (proof) Whole() bool           { return false }
 func (proof) Slack() time.Duration  { return 0 }
 func (proof) Doubts() bool          { return false }
+func (proof) HoldsBack() bool       { return false }
 
 func (proof) OwnSlack() time.Duration                { return 0 }
 func (proof) SlackOf(*peers.Heartbeat) time.Duration { return 0 }

@@ -16,6 +16,8 @@ type Input interface {
 	HasLeader() bool
 	// Doubts reports whether we have no leader, or it has fallen silent, or we complain of it.
 	Doubts() bool
+	// HoldsBack reports whether pre-votes are not yet to begin a round of voting.
+	HoldsBack() bool
 	// Whole reports whether we have all of a checkpoint.
 	Whole() bool
 	// Slack is what timeouts are lengthened by, while the round trips of every majority are long.

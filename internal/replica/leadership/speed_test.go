@@ -7,6 +7,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // newSpeedRig returns a replica that has long been as quick as any, beside peers of the given speeds.
@@ -129,4 +130,21 @@ func TestOneLongStallMakesNoReplicaSlow(t *testing.T) {
 	if s.until(800*ms, Stand); s.view.Own.Slow {
 		t.Error("it says that it is slow")
 	}
+}
+
+func TestOnlyAFullLeaderMakesWayForWhatItsHostTakes(t *testing.T) {
+	for busy, want := range map[float64]time.Duration{0.5: time.Minute, 1: peers.CalmInterval} {
+		s := newSpeedRig(0, [...]int{0, 100, 100, 100, 100})
+		s.view.Load = env.Load{Speed: 100, Stolen: 0.375, Busy: busy}
+		requireAbout(t, "it handed over", s.until(time.Minute, HandOver), want)
+	}
+}
+
+func TestNobodyWaitsForACandidateThatHasWithdrawn(t *testing.T) {
+	s := newRig(2)
+	s.says[0] = nil
+	s.pass(electionTimeout)
+	s.HearPreVote(&s.view.Peers[1], term+1, storage.Position{})
+	s.says[1].Fitness = peers.Reluctant
+	requireAbout(t, "it stood", s.until(time.Minute, Stand), 0)
 }

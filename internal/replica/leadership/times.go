@@ -15,6 +15,8 @@ const (
 	// heartbeat and a stall of TCP together. It is also each candidate's lead over the next, the time
 	// that a first round of voting has to finish, and the time that a named successor has to stand.
 	electionTimeout = 6 * peers.HeartbeatInterval
+	// wakingTime is how long a leader takes to be heard, once a stop that is put up with has ended.
+	wakingTime = peers.HeartbeatInterval / 2
 	// leaseTimeout is how long after hearing its leader a follower ignores pre-votes. It is shorter than
 	// electionTimeout, because followers do not hear the leader's last word at the same time. It is also how long
 	// a peer may be silent before it loses its turn, and a leader lack a majority. No read relies on this lease.
