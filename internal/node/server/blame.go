@@ -181,7 +181,12 @@ func (s *Server) keepLeadersTogether() {
 
 // tellOfBacklog lets all groups know that payments queue at this coordinator, since their leaders then carry more than usual.
 func (s *Server) tellOfBacklog() {
-	if queues, long := s.replica.LeaderQueues(); queues && s.backlogTimer.Due(s.env.Now(), timing.Failover) {
+	queues, long := s.replica.LeaderQueues()
+	timer := &s.backlogTimer
+	if long {
+		timer = &s.longBacklogTimer
+	}
+	if queues && timer.Due(s.env.Now(), timing.Failover) {
 		s.replica.NoteBacklog(long)
 		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, Unfit: true, Backlog: true, Long: long})
 	}

@@ -56,8 +56,10 @@ func (b *backlog) sample(now time.Duration, rate float64, newLeader bool) {
 		b.steppedAt, b.best, b.usual = now, 0, 0
 	case b.steppedAt == 0:
 		b.usual += (rate - b.usual) * passed / lastingLoad.Seconds()
-	case now < b.longUntil:
+	case now < max(b.longUntil, b.steppedAt+timing.Failover+timing.Repeat): // no queue can be known to be long any sooner
 		b.usual = b.best / 2 * min(1+float64(now-b.steppedAt)/float64(lastingLoad), 2)
+	default:
+		b.usual, b.surplus = 0, 0
 	}
 	if gain := (rate - usualMargin*b.usual) * passed; gain > 0 || !newLeader {
 		b.surplus = min(max(b.surplus+gain, 0), b.usual*longestSurplus.Seconds())

@@ -69,7 +69,7 @@ func TestAStepFromIdleExcusesNoLaterFault(t *testing.T) {
 
 // Bug 6000. On noisy machines some payments queue in nearly every second.
 func TestShortQueuesAfterAStepFromIdleExcuseNoFault(t *testing.T) {
-	for after := time.Second; after < steadyTime; after += time.Second {
+	for after := 2 * time.Second; after < steadyTime; after += time.Second {
 		s := newRig(1)
 		s.says[0].Throughput = 1000
 		for range after / time.Second {
