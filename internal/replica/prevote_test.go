@@ -40,9 +40,7 @@ func TestVotesAreAskedForAsSoonAsTheSilenceIsComplete(t *testing.T) {
 	g := newGroup(t)
 	g.Run(time.Second)
 	g.crash(g.a)
-	g.Run(100 * time.Millisecond)
-	heardAt := g.b.status.LeaderHeardAt
 	g.await(time.Second, "b to stand", func() bool { return g.b.own().Stands })
-	silence := g.b.table.Now - heardAt
-	g.require(silence >= 300*time.Millisecond && silence < 335*time.Millisecond, "it stood %v after the leader's last word", silence)
+	silence := g.b.table.Now - g.b.table.Peers[0].HeardAt
+	g.require(silence >= 360*time.Millisecond && silence < 370*time.Millisecond, "it stood %v after the leader's last heartbeat", silence)
 }

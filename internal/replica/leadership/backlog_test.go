@@ -156,3 +156,13 @@ func TestAnOverloadOfAMinuteIsNotTakenForTheUsualLoad(t *testing.T) {
 		t.Errorf("the leader was evicted after %v", took)
 	}
 }
+
+func TestALoadedLeaderIsEvictedIfEveryHeartbeatIsLate(t *testing.T) {
+	for trip, stays := range map[time.Duration]bool{240 * ms: true, 350 * ms: false} {
+		s, _ := newLoaded(1)
+		s.trips[0], s.says[2].Complaint, s.says[3].Complaint = trip, term, term
+		if took := s.passInBacklog(time.Second, Evict); (took == time.Second) != stays {
+			t.Errorf("with round trips of %v it led for %v", trip, took)
+		}
+	}
+}

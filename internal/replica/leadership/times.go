@@ -15,8 +15,9 @@ const (
 	// heartbeat and a stall of TCP together. It is also each candidate's lead over the next, the time
 	// that a first round of voting has to finish, and the time that a named successor has to stand.
 	electionTimeout = 6 * peers.HeartbeatInterval
-	// wakingTime is how long a leader takes to be heard, once a stop that is put up with has ended.
-	wakingTime = peers.HeartbeatInterval / 2
+	// wakingTime is how much longer the gap between two heartbeats may be, before votes are asked for. So a leader whose
+	// frames all become electionTimeout later is never taken for a silent one, and is evicted with the others at its site.
+	wakingTime = peers.HeartbeatInterval + 2*watchInterval
 	// leaseTimeout is how long after hearing its leader a follower ignores pre-votes. It is shorter than
 	// electionTimeout, because followers do not hear the leader's last word at the same time. It is also how long
 	// a peer may be silent before it loses its turn, and a leader lack a majority. No read relies on this lease.

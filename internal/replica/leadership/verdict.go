@@ -50,9 +50,7 @@ func (s *verdict) observeSelf() {
 func (s *verdict) judge() {
 	v := s.view
 	// The slack of the links counts twice, since an entry that is overtaken costs as many round trips again.
-	patience := s.patience
-	patience.excused = patience.excused || s.Loaded()
-	s.debts.sample(v, patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
+	s.debts.sample(v, s.patience, s.Loaded(), 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
 	if !s.othersLed(peers.CalmInterval) || s.HasLeader() || s.stalledAt == v.Now {
 		s.unledAt = v.Now
 	}
