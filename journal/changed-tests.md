@@ -985,3 +985,4 @@ Three readers who wrote none of these changes judged them.
 | `TestSecretsArePrivateAndNeverReplaced` | It gave a key the mode 0640, which is now accepted on purpose, and gives it 0604. | `TestASecretMayBeReadByItsGroupAndByNobodyElse` adds seven modes. verdict: awaited |
 | `fewestHosts`, which `TestTheSizingTableIsWhatInitChooses` and two others call | It calls `Need.FewestHosts` and `Need.Fit`, as `init` now does. | No assertion changed. verdict: awaited |
 | `TestDiagnosis` ("ranges are too large") | The warning has new words, since audits and moves now take a range in slices. | The same size of range, level and spare sites. verdict: awaited |
+| the other tests of `leadership/backlog_test.go`; `TestAMachineIsFullWhileHardlyACoreIsIdle`; `proof` of package `consensus`; `TestABacklogOnLinksThatWaverCostsNoLeader` | They call the new signatures. The last one's body moved to a helper, unchanged. | verdict: awaited |

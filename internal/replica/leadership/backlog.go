@@ -46,7 +46,8 @@ func (b *backlog) sample(now time.Duration, rate float64, newLeader bool) {
 	passed := min(now-b.at, suspectAfter).Seconds()
 	b.at, b.recent = now, b.recent+(rate-b.recent)*passed/timing.Failover.Seconds()
 	if b.steppedAt != 0 && now >= b.longUntil && (now >= b.until || now-b.steppedAt > timing.GiveUp) {
-		b.steppedAt, b.usual, b.lastCalm, b.calmBytes, b.calmTime, b.surplus = 0, b.recent, b.recent, 0, 0, 0
+		b.usual = max(b.recent, rate) // the first may still be rising
+		b.steppedAt, b.lastCalm, b.calmBytes, b.calmTime, b.surplus = 0, b.usual, 0, 0, 0
 	}
 	switch b.best = max(b.best, b.recent); {
 	case now >= b.until:
