@@ -23,9 +23,10 @@ var (
 type rig struct {
 	*testing.T
 	*world.World
-	part        []byte        // every part of every view
-	readyAt     time.Duration // no view is ready sooner
-	cutShort    uint64        // how often the audit has been given a new number
+	part        []byte           // every part of every view
+	readyAt     time.Duration    // no view is ready sooner
+	cutShort    uint64           // how often the audit has been given a new number
+	viewless    protocol.SiteSet // whose replicas have restarted
 	bytesAt     [protocol.Sites]int
 	bytesAcross int // of views, between sites
 }
@@ -91,7 +92,7 @@ func (r *rig) standIn(e env.Env, self protocol.Node) func(protocol.Node, protoco
 			e.Send(from, protocol.Encode(&protocol.Supply{Number: m.Number}))
 		case *protocol.ViewAsk:
 			view := &protocol.View{ViewAsk: protocol.ViewAsk{Number: m.Number, From: m.From, To: m.From}}
-			if r.Now() >= r.readyAt {
+			if view.Gone = r.viewless.Has(self.Site); !view.Gone && r.Now() >= r.readyAt {
 				view.To, view.Plus = m.From+1, r.part
 			}
 			if r.bytesAt[self.Site] += len(view.Plus); from.Site != self.Site {
