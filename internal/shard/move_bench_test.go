@@ -14,9 +14,16 @@ import (
 
 // BenchmarkMove moves a third of a shard in ranges and rounds of the size that 800 million coins
 // have. It reports the longest that a leader's loop is kept from payments, and what memory is left.
-func BenchmarkMove(b *testing.B) {
-	const rangeCoins, roundRanges, rounds = 49_000, 21, 8
-	layout := protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 9}
+func BenchmarkMove(b *testing.B) { benchmarkMove(b, 9, 49_000, 21, 8) }
+
+// BenchmarkMoveLargeRanges has those of 8 billion coins, in the most ranges and in the usual number.
+func BenchmarkMoveLargeRanges(b *testing.B) {
+	b.Run("122000", func(b *testing.B) { benchmarkMove(b, 5, 122_000, 4, 1) })
+	b.Run("490000", func(b *testing.B) { benchmarkMove(b, 3, 490_000, 1, 1) })
+}
+
+func benchmarkMove(b *testing.B, partBits, rangeCoins int, roundRanges, rounds uint16) {
+	layout := protocol.Layout{Coordinators: 1, Shards: 1, PartBits: partBits}
 	for b.Loop() {
 		b.StopTimer()
 		var shards [2]*Shard
@@ -29,11 +36,12 @@ func BenchmarkMove(b *testing.B) {
 			shards[i] = s
 		}
 		fill(shards[0], rangeCoins*layout.Ranges())
+		shards[0].maintain() // for all that was added at once
 		before, pair := shards[0].set.Bytes(), movePair{shards: shards}
 		b.StartTimer()
-		for round := range uint16(rounds) {
+		for round := range rounds {
 			m := protocol.Move{Number: uint64(round) + 1, To: 1}
-			for r := range uint16(roundRanges) {
+			for r := range roundRanges {
 				m.Ranges = append(m.Ranges, round*roundRanges+r)
 			}
 			pair.move(b, m)
@@ -77,6 +85,8 @@ func (p *movePair) move(b *testing.B, m protocol.Move) {
 			if err := s.Receive(p.now, coordinator, order); err != nil {
 				b.Fatal(err)
 			}
+			s.leader.mover.witnessed = s.ranges.stage // it has no follower to say so
+			s.leader.leave()
 			effects := s.Step(statemachine.Clock{Now: p.now})
 			for _, entry := range effects.Propose {
 				s.Apply(entry)
