@@ -1,6 +1,6 @@
 # Audits of billions of coins
 
-2027-01-10. Current.
+2027-01-10. Current, as [the large size](the-large-size.md#audits) amends it.
 
 ## The problem
 
