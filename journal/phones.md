@@ -1,6 +1,6 @@
 # Phones, payees and many providers in the benchmark
 
-2027-01-10, from a3b41ce9. Current.
+2027-01-10, from a3b41ce9. Current, but look-ups now [stay out of the log](look-ups.md).
 
 ## The problem
 
