@@ -37,12 +37,12 @@ func TestSpareCoresShortenTheIntervalOfASmallClusterOnly(t *testing.T) {
 	for _, c := range []struct {
 		shards int
 		spare  bool
-		wantMS time.Duration
+		wantMS int64
 	}{{3, true, 20}, {3, false, 40}, {10, true, 20}, {11, true, 40}} {
 		now := time.Unix(1, 0)
 		q := New(protocol.Layout{Validators: 1, Shards: c.shards}, now)
 		q.CanSpare = func() bool { return c.spare }
-		if part, _ := q.Take(now); part.Interval != c.wantMS*time.Millisecond {
+		if part, _ := q.Take(now); part.Interval.Milliseconds() != c.wantMS {
 			t.Errorf("%+v: the interval is %v", c, part.Interval)
 		}
 	}
