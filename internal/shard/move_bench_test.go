@@ -26,15 +26,7 @@ func benchmarkMove(b *testing.B, partBits, rangeCoins int, roundRanges, rounds u
 	layout := protocol.Layout{Coordinators: 1, Shards: 1, PartBits: partBits}
 	for b.Loop() {
 		b.StopTimer()
-		var shards [2]*Shard
-		for i := range shards {
-			s, err := Open(nil, storage.Checkpoint{}, Config{Self: protocol.Node{Role: protocol.Shard, Group: uint16(i)}, Layout: layout, Log: slog.New(slog.DiscardHandler)})
-			if err != nil {
-				b.Fatal(err)
-			}
-			s.Lead(1)
-			shards[i] = s
-		}
+		shards := twoLeaders(b, layout)
 		fill(shards[0], rangeCoins*layout.Ranges())
 		shards[0].maintain() // for all that was added at once
 		before, pair := shards[0].set.Bytes(), movePair{shards: shards}
@@ -55,6 +47,32 @@ func benchmarkMove(b *testing.B, partBits, rangeCoins int, roundRanges, rounds u
 	}
 }
 
+func TestRangesOfSeveralSlicesMoveWhole(t *testing.T) {
+	const coins = 100_000
+	pair := movePair{shards: twoLeaders(t, protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 1})}
+	source, destination := pair.shards[0], pair.shards[1]
+	defer source.Close()
+	defer destination.Close()
+	fill(source, coins)
+	digest := source.set.Digest()
+	pair.move(t, protocol.Move{Number: 1, To: 1, Ranges: []uint16{0, 1}})
+	if destination.set.Len() != coins || destination.set.Digest() != digest || source.set.Len() != 0 {
+		t.Errorf("%d coins have moved, and %d have stayed", destination.set.Len(), source.set.Len())
+	}
+}
+
+func twoLeaders(t testing.TB, layout protocol.Layout) (shards [2]*Shard) {
+	for i := range shards {
+		s, err := Open(nil, storage.Checkpoint{}, Config{Self: protocol.Node{Role: protocol.Shard, Group: uint16(i)}, Layout: layout, Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Lead(1)
+		shards[i] = s
+	}
+	return shards
+}
+
 func fill(s *Shard, coins int) {
 	for range coins {
 		var h protocol.Hash
@@ -72,10 +90,12 @@ type movePair struct {
 	longest [2]time.Duration
 }
 
-func (p *movePair) move(b *testing.B, m protocol.Move) {
+func (p *movePair) move(b testing.TB, m protocol.Move) {
 	coordinator := protocol.Node{Role: protocol.Coordinator}
 	for p.shards[0].ranges.move.Number < m.Number || p.shards[0].ranges.stage != protocol.Done {
-		p.now += 10 * time.Millisecond
+		if p.now += 10 * time.Millisecond; p.now > time.Minute*time.Duration(m.Number) {
+			b.Fatal("the move does not end")
+		}
 		order := &protocol.MoveOrder{Move: m, Stage: protocol.Copying}
 		if p.shards[0].ranges.move.Number == m.Number {
 			order.Stage = protocol.Paused
