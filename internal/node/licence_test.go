@@ -27,7 +27,6 @@ func newRealFounders(t *testing.T) *founders {
 	must(0, os.Remove(f.TrialIssuerKeyPath(0)))
 	must(0, os.Remove(filepath.Join(f.DataDir(founder), "..", "licence.txt")))
 	must(0, licence.Announce(f.OfflineDir(), f.Cluster, licence.Founding{Build: f.restore.Build}))
-	must(0, f.ports[0].Close())
 	return f
 }
 
@@ -48,7 +47,9 @@ func (f *founders) installAndLicense(patience time.Duration) (founded bool, resu
 	defer cancel()
 	n := &node{Options: Options{Cluster: f.Cluster, Self: founder, DataDir: f.unpack(f.FoundingText(founder)), Log: slog.New(slog.DiscardHandler)}, credential: must(f.NodeCredential(founder)), restore: f.restore}
 	n.admin = admin.NewClient(f.Cluster, n.credential)
-	port := must(net.Listen("tcp", f.ports[0].Addr().String()))
+	socket := must(f.ports[0].(*net.TCPListener).File()) // a copy, so that the port is never free for another to take
+	defer socket.Close()
+	port := must(net.FileListener(socket))
 	defer port.Close()
 	go n.adminPort().Serve(ctx, port)
 	dir := must(storage.OpenDir(n.DataDir))

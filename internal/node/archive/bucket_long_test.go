@@ -3,7 +3,6 @@
 package archive
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -54,7 +53,7 @@ func TestVolumesLiveInARealS3Service(t *testing.T) {
 func askOldQuestions(t *testing.T, objects store.Bucket, buckets, each int, beforeAsking func()) time.Duration {
 	data := must(storage.OpenDir(t.TempDir()))
 	defer data.Close()
-	d := New(t.Context(), data, "s3://bucket", slog.New(slog.DiscardHandler)).in(objects)
+	d := patientIn(t, data, objects)
 	outcomes := must(outcome.Open(d, storage.Checkpoint{}, outcome.Options{BucketSeconds: 10, VolumeBuckets: int64(buckets)}))
 	defer outcomes.Close()
 	const questions = 1024

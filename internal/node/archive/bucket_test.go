@@ -98,13 +98,20 @@ func (m *memoryBucket) Delete(_ context.Context, name string) error {
 	return m.call(func() error { delete(m.objects, name); return nil })
 }
 
+// patientIn returns a directory that does not take a busy machine for a bucket that is away.
+func patientIn(t *testing.T, data storage.FS, objects store.Bucket) *Dir {
+	d := New(t.Context(), data, "s3://bucket", slog.New(slog.DiscardHandler)).in(objects)
+	d.patience = time.Minute
+	return d
+}
+
 // newBucketRig returns a directory with one volume of some size, which has yet to move.
 func newBucketRig(t *testing.T, objects store.Bucket, size int) *rig {
 	r := &rig{t: t, data: t.TempDir(), content: make([]byte, size)}
 	rand.NewChaCha8([32]byte{}).Read(r.content)
 	data := must(storage.OpenDir(r.data))
 	t.Cleanup(func() { data.Close() })
-	r.Dir = New(t.Context(), data, "s3://bucket", slog.New(slog.DiscardHandler)).in(objects)
+	r.Dir = patientIn(t, data, objects)
 	r.volume = must(storage.WriteBlob(r, "volume-1-to-2", r.content))
 	return r
 }
@@ -112,7 +119,7 @@ func newBucketRig(t *testing.T, objects store.Bucket, size int) *rig {
 func newMemoryBucket() *memoryBucket { return &memoryBucket{objects: map[string][]byte{}} }
 
 func (r *rig) restart() {
-	r.Dir = New(r.t.Context(), r.FS, r.folder, r.log).in(r.bucket.objects)
+	r.Dir = patientIn(r.t, r.FS, r.bucket.objects)
 	must(0, r.Reconcile())
 }
 
@@ -221,6 +228,7 @@ func TestOneRequestThatHangsDoesNotMakeABucketAway(t *testing.T) {
 		service := newMemoryBucket()
 		r := newBucketRig(t, service, 1000)
 		r.moveNow()
+		r.patience = patience
 		next := service.calls + 1
 		service.delay = func(call int) time.Duration { return map[int]time.Duration{next: time.Hour}[call] }
 		r.wantMoved()
