@@ -1,6 +1,6 @@
 # The connections between sites
 
-2027-01-04, from 82942de to c20280d. Current.
+2027-01-04, from 82942de to c20280d. Current, but [payments and the log now prefer datagrams](lost-packets.md).
 
 The first part chose TCP with several connections for each lane. The second replaced its rules for opening, adding and closing them.
 

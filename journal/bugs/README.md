@@ -640,3 +640,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [6501](6501-old-payments-starve-in-an-overload.md) | Old payments starve in a long overload | open |
 | [6600](6600-limits-of-the-large-size.md) | The large size misses three aims of time | open |
 | [6700](6700-damaged-replicas-drop-the-log.md) | Four damaged replicas drop the log that the fifth needs to mend them | mended |
+| [6200](6200-lanes-overflow-a-full-link.md) | Lanes overflowed a full link, and lost its heartbeats | mended |
