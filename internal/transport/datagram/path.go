@@ -8,14 +8,15 @@ import (
 
 const (
 	// A path is full if each packet that was timed for queueLasts has met a queue of over fullQueue. A shorter queue is that of
-	// one beat's frames, and a shorter spell is that of a host which has lost its processor.
-	fullQueue, queueLasts = 40 * time.Millisecond, 3 * timing.RoundTrip / 2
+	// one beat's frames, and a shorter spell is that of a host which has lost its processor. A coordinator's windows keep a full link's queue
+	// at little more than fullQueue.
+	fullQueue, queueLasts = 25 * time.Millisecond, 3 * timing.RoundTrip / 2
 	// It is also full if it keeps losing over one packet in lossWeight, as behind a router with little room. It may lose lossAllowance more, in bursts.
 	lossWeight, lossAllowance = 40, 96
 	// A block that fails twice counts as so many more lost packets.
 	failureWeight = lossAllowance / 4
 	// A full path is left to TCP for a rest. Polls show whether a queue is still there, but say little about losses.
-	restAfterQueue, restAfterLosses = timing.Failover / 2, 5 * timing.Failover
+	restAfterQueue, restAfterLosses = timing.Failover, 5 * timing.Failover
 
 	// The window begins at minWindowBytes, and doubles in each round trip that fills half of it and meets no queue.
 	minWindowBytes, maxWindowBytes = 64 << 10, 4 << 20
