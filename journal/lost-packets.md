@@ -21,7 +21,7 @@ At 170,000 a second the p99 was 340 to 490 ms with 0.1% loss, where the aim is 2
 `internal/lab/frames` sends frames over the delay line's real packets of 1,500 bytes, on a path of 30 ms each way. It has 16 links with 2 kB every 40 ms, 8 with 20 kB every 20 ms, or 4 with 200 kB every 20 ms.
 The new network `bursty` loses 1% in runs of eight packets on average, and ends a run after 5 ms. That model is a guess, since we have measured no real link.
 
-Cells are the **p50, p99 and p99.9 of delivery in ms**, from one run of 12 s each. Six designs shared four cores of a busy machine, which added up to 30 ms to some p99s. XOR ran later, with less beside it.
+Cells are the **p50, p99 and p99.9 of delivery in ms**, from one run of 12 s each. Six designs shared four cores of a busy machine, which added up to 30 ms to some p99s. XOR ran later, with less beside it, and the chosen design yielded at a queue of 40 ms.
 A percentage is the share carried by a design that fell behind.
 
 | | lanes | copies | stripes | QUIC | XOR | chosen |
@@ -54,18 +54,33 @@ A percentage is the share carried by a design that fell behind.
 
 - **Each packet is sealed** with AES-GCM, header and all, under keys from the link's TLS session, which change every eight million packets. One that is not the newest is dropped, which stops replays.
 - **It begins with a poll,** and only from level 3. An earlier release, a firewall or a small receive buffer leaves that unanswered, and the link stays on TCP.
-- **It yields** to a queue of 40 ms that lasts 150 ms, to losses of over 2.5%, and to silence. It then sends only polls, of 38 bytes, ten a second at most.
+- **It yields** to a queue of 25 ms that lasts 150 ms, to losses of over 2.5%, and to silence. It then sends only polls, of 38 bytes, ten a second at most.
 - **A block that parity cannot mend** is sent once more, and then by TCP. A lost last block is found by a poll. TCP's own timer was already at 40 ms over the round trip, and the 2 kB rows show what that leaves.
 - **Heartbeats stay on TCP,** whose repeats serve them well. So does a path with packets of over 16 kB, where datagrams would take many times as many.
 
 ## The whole cluster
 
-WHOLE
+These are single runs of `payday` at 170,000 a second for 10 s from idle, with links of 1,224 Mbit/s, on 32 quiet EPYC threads. 93bc5132 took turns with the same commit on the earlier transport.
+No answer was wrong, and every audit balanced. Links then still yielded at a queue of 40 ms; the last threshold has not been run at the peak.
+
+| before, and after | p50, ms | p99, ms | longest, s | bytes a payment from the leading site | server CPU, µs |
+|---|---|---|---|---|---|
+| `reference` | 206, **177** | 344, **250** | 0.45, 0.35 | 706, 745 | 67, 57 |
+| `lossy` | 274, **190** | 429, **350** | 0.51, 0.61 | 703, 771 | 55, 60 |
+| `bursty` | 194, 198 | 325, 323 | 0.64, 0.42 | 706, 795 | 56, 59 |
+| `thin` | 226, 200 | 1,235, 1,139 | 1.43, 1.49 | | 68, 68 |
+| `overload` of 85,000 a second, on 750 Mbit/s | 858, 765 | 2,496, 3,558 | 2.8, 5.2 | 451, 724 | 69, 66 |
+
+- The first run had a fresh machine, and its 67 µs is no saving: **datagrams cost 2 to 5 µs.** From the fifth second on, `reference` had a p99 of 208 to 240 ms in each second.
+- The overload cost four elections before, and none after. Those elections spread the leaders over more links, so the backlog then went sooner.
+- An earlier pair of commits, 88820cac and the first design, gave 221, 341 and 208, 352 against 191, 338 and 193, 371 on `reference`. On `lossy` it gave 296, 662 and 296, 518 against 248, 416. `two-sites` took 1.32 s against 1.42.
+  That design yielded too readily, and the coordinator's step from idle has also changed since.
 
 ## Wrong guesses
 
 - **The round trip shows a link's queue.** A leader's full link delays its reports, so validators yielded paths that were clear. Reports now carry a clock, and only the way there counts.
-- **A queue of 30 ms for 100 ms means a full link.** On a link that is 80% full, one beat's entries queue for that long. In 10 s at 25,000 a second, links yielded about 35 times.
+- **A full link has a queue of 40 ms.** We chose that because one beat's entries queue for up to 30 ms on a link that is 80% full. But a coordinator's windows keep a full link's queue below it, so parity went on through an overload.
+  The burst of `TestABurstEvictsNobody` then took 2.80 to 2.86 s, where the earlier transport took 2.50 to 2.55. At 25 ms it takes 2.43 to 2.61. In exchange, a link that is 80% full, with beats of 40 ms, sometimes yields needlessly.
 - **Losses are losses.** Polls that an outage had lost kept a healed path on TCP for five more seconds. The model path's test found that.
 
 ## A full link
@@ -87,7 +102,8 @@ So cold windows explain at most a third of a second of a new leader's slow start
 
 ## What stands in the way
 
-- The first second from idle sets the p99 of a short run.
+- **The aim of 220 ms is missed** by 30. The first two seconds from idle have a p99 of 320 ms.
+- Bursts cost as much as before, and parity then adds 13% to the bytes for nothing.
 - A frame that waits for a repeat still holds up later ones, though requests could overtake it.
 - Clients' connections to other sites are plain TCP.
 - Links still keep all their stripes, although datagrams leave them idle.
