@@ -4,7 +4,7 @@
 
 **Problem.** A witness applied an entry only once it knew of the commit, so a shard's leader waited 20 ms more for every payment and look-up, [on machines](where-the-time-goes.md) as on one.
 
-**Result.** That wait is now 0.1 ms, and the typical payment takes 16 to 20 ms less. Any cost in CPU is below what the runs can tell.
+**Result.** That wait is now 0.1 ms, and the typical payment takes 20 ms less with spread leaders, and 10 to 16 less with gathered ones. Any cost in CPU is below what the runs can tell.
 
 ## The rule
 
@@ -54,6 +54,19 @@ Without the term, two followers' late testimonies on a replaced entry could outv
 | server CPU, µs | 63.3, 57.2, 52.6 | 54.2, 56.4, 51.2 | 58.9, 59.1, 54.2 | 58.8, 56.8, 54.1 |
 
 A whole run's p99 is set by its first second, so the fall of 40 to 100 ms says little.
+
+We ran the finished design too, with gathered leaders, against the same commit with the server declining to go ahead. Other work had landed meanwhile, and the host took up to two cores.
+
+| | without | with |
+|---|---|---|
+| no fault: p50, ms | 197, 180, 182 | 171, 171, 172 |
+| p99 | 442, 269, 301 | 278, 262, 261 |
+| server CPU, µs | 72.3, 61.0, 61.9 | 60.0, 61.6, 59.3 |
+| writes a second, thousands | 14.9, 14.4, 14.5 | 13.8, 13.9, 13.7 |
+| `two-sites`, with links of 1,224 Mbit/s: longest wait | 1,218, 1,381, 1,262 | 1,263, 1,276, **1,902** |
+| shard's `witness` in those runs: mean | 27, 28, 27 | 0.3, 0.2, 0.2 |
+
+**We do not know why one loss of two sites took 1.9 s.** Its `witness` and `apply` were as in the others. Its busiest site sent less, so its leaders may have been elected at different sites. We kept no timeline of it.
 
 ## Tests
 
