@@ -44,6 +44,7 @@ type agreement struct {
 
 	mu   sync.Mutex
 	late map[int]time.Duration // for each site that was late or failed, until when it is asked last
+	took time.Duration         // how long a site's answer has lately taken
 }
 
 func newAgreement(c *Client) *agreement {
@@ -73,6 +74,21 @@ func (a *agreement) noteLate(site int, until time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.late[site] = until
+}
+
+// noteAnswer takes how long a site's answer took. One that was held up by a failover counts for little more than a late one.
+func (a *agreement) noteAnswer(took time.Duration) {
+	const answers = 8 // that the mean is taken over
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.took += (min(took, 2*sender.SilentAfter) - a.took) / answers
+}
+
+// patience returns how long two sites have before the others are asked. While all answers are slow, asking five would only make them slower.
+func (a *agreement) patience() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(3*a.took/2, sender.SilentAfter)
 }
 
 // same compares two answers, but for the sites that gave them.
@@ -161,7 +177,7 @@ func askTwo[Answer any](ctx context.Context, c *Client, items, bytes int, questi
 	for ask(2); len(awaited) > 0; {
 		select {
 		case <-left: // a copy is late only once it has had its turn on the link
-			late = time.After(sender.SilentAfter)
+			late = time.After(c.agreement.patience())
 		case <-late:
 			for site := range awaited {
 				c.agreement.noteLate(site, c.now()+sender.Probation)
@@ -215,7 +231,11 @@ func askSite[T any](ctx context.Context, c *Client, site []validator, bytes int,
 	}
 	left <- struct{}{}
 	for _, i := range c.orderOf(len(site)) {
-		if answer, err = question(ctx, site[i]); !unreachable(err) {
+		asked := c.now()
+		if answer, err = question(ctx, site[i]); err == nil {
+			c.agreement.noteAnswer(c.now() - asked)
+		}
+		if !unreachable(err) {
 			break
 		}
 	}

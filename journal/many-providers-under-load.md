@@ -39,6 +39,12 @@ The profile is flat: the socket's reads and writes are a quarter, and the schedu
 
 One disk cannot stand in for hundreds. 300 journals on a disk that other work shared gave a median of 419 ms at 3,000 a second, and it was still rising. Give such a generator `TMPDIR=/dev/shm`.
 
+On 40 machines with 30 validators and 15 generators, 2cb76fca then ran `phones` with 10,000 providers, once. At 200,000 a second most generators saw a median of 265 ms and a p99 of 370 to 600.
+At 400,000 the generators were full, at 220 to 280 µs a sale, and about 330,000 settled. The cluster did not collapse, but validators took 200 µs a sale, a fifth of it for the collector. A small provider's sale is four messages and their answers.
+Their profile also had many cancelled calls. So a question now goes to the other three sites only after one and a half times the usual wait, if that is over 350 ms, and a generator of many providers collects a third as often. Neither has been measured on a cluster.
+
+Two of the seven scripts of `TestPaymentsSettleBesideAFault` failed when three ran at once on four cores, one of them before its fault began. Both passed when run alone. Their clients were busy before, and are not now.
+
 ## Our own server of HTTP/2
 
 300 providers sent 3,000 a second on four crowded cores, with the generator in a process of its own. Each ran once.

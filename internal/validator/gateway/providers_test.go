@@ -30,6 +30,18 @@ type distantCore struct {
 	*fakeCore
 	extra  atomic.Int64 // that it takes, as a duration
 	copies *atomic.Int64
+
+	slowLookUps atomic.Pointer[atomic.Int64] // if set, counts them, and has each take longer than a silence
+}
+
+func (c *distantCore) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
+	count := c.slowLookUps.Load()
+	if count == nil {
+		c.fakeCore.Lookup(hashes, reply)
+		return
+	}
+	count.Add(int64(len(hashes)))
+	time.AfterFunc(sender.SilentAfter+settleTime/2, func() { c.fakeCore.Lookup(hashes, reply) })
 }
 
 func (c *distantCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(int, protocol.Answer), retried func(int, int)) {
@@ -237,6 +249,26 @@ func TestAFewCoinsAreLookedUpOnTheStreamsOfTwoSites(t *testing.T) {
 		defer cancel()
 		if got, err := goClient.Coins(ctx, p.Coin(p.ID(), 0)); err == nil {
 			t.Errorf("one site's word gives %v", got)
+		}
+	})
+}
+
+func TestQuestionsThatAreAllSlowGoToOnlyTwoSites(t *testing.T) {
+	withFiveSites(t, func(t *testing.T, s *fiveSites) {
+		var asked atomic.Int64
+		for _, core := range s.cores {
+			core.slowLookUps.Store(&asked)
+		}
+		p := s.payment()
+		for range 2 { // the first time, it has yet to learn
+			asked.Store(0)
+			for range 12 {
+				must(s.client.(*client.Client).Coins(t.Context(), p.Coin(p.ID(), 0)))
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+		if asked.Load() != 2*12 {
+			t.Errorf("12 look-ups were put to %d sites", asked.Load())
 		}
 	})
 }
