@@ -36,6 +36,9 @@ The model is harsher than the machines were, and we infer that they met the same
 | Dropping what is presumed at the link's first lasting queue, for good | A few late heartbeats in a row left the group at half its load for over five seconds. |
 | Letting it grow whenever heartbeats show no queue | An old queue comes to pass for the way, and one of 190 ms stood on a thin link. It now grows only while a heartbeat takes no longer than an idle trip. |
 
+**A late leader may cost more.** At 69bc768b, `sim --fault late --whole` had longest waits of 1.11 to 1.39 s in eight seeds, with a mean of 1.25. With this rule and the extra credit switched off they were 1.05 to 1.38, with a mean of 1.23.
+But two more seeds, which were picked for being slow, took 1.55 and 1.82 s, against 1.14 and 1.38. Without the extra credit alone they took 1.55 and 1.59. We did not trace them.
+
 **The windows remain.** We meant to replace them by this rule. But they alone find a link's capacity beyond the rating, and keep a burst within a router's buffer. So the package has one more file, and is no simpler.
 
 ## The take-over
@@ -98,5 +101,6 @@ the step from idle had left a backlog, so the group had never learnt its usual l
 ## What stands in the way
 
 - The rule that opens a window by one batch's rate, from idle, may now be needless. We did not time the step without it.
+- An overload on fifteen machines still collapsed once terms began to end. Each new leader now has up to three times the credit, so more is sent again at each election. That may make it worse, and has not been tested.
 - Credit still shuts the entrance for all coordinators while one of them is slow, and not silent.
 - A leader's cost with 40 shards and 60 validators has not been measured on real processes. Its goroutine takes 1.8 µs a payment there, or 0.05 of a core at 25,000 a second, without its frames' system calls.
