@@ -1,6 +1,6 @@
 # Load, stops and the lead
 
-Current. 2027-01-10. It adds to [telling a slow leader from a busy one](slow-leaders.md). The baseline is 61e8263a.
+2027-01-10. [Loaded leaders](loaded-leaders.md) amends it. It adds to [telling a slow leader from a busy one](slow-leaders.md). The baseline is 61e8263a.
 
 ## The problem
 

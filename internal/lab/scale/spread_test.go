@@ -42,3 +42,27 @@ func TestOneSlowShardMovesNoOtherSpreadLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators(t *testing.T) {
+	const rate, seconds = 2000, 10
+	r := newTrial(t, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 2}, cluster.Spread, seconds*rate*coinsEach)
+	led := map[protocol.Node]protocol.SiteSet{}
+	var deaf protocol.SiteSet // the replica of the first shard
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		kind := protocol.KindOf(frame)
+		if from.Role != to.Role && (kind == protocol.KindOrders || kind == protocol.KindVotes) && len(frame) > 100 {
+			led[from.At(0)] |= protocol.SetOf(from.Site)
+		}
+		return to.Role != protocol.Shard || to.Group != 0 || !deaf.Has(to.Site) || kind != protocol.KindOrders && kind != protocol.KindRelay
+	}
+	r.startLoad(rate)
+	r.Run(settling)
+	first := protocol.Node{Role: protocol.Shard}
+	deaf = led[first]
+	r.Run(3 * time.Second)
+	for group, sites := range led {
+		if moved := sites.Len() > 1; moved != (group == first) {
+			t.Errorf("the group of %s was led from %d sites", group, sites.Len())
+		}
+	}
+}
