@@ -50,7 +50,7 @@ func TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators(t *testing.T) {
 	var deaf protocol.SiteSet // the replica of the first shard
 	r.Filter = func(from, to protocol.Node, frame []byte) bool {
 		kind := protocol.KindOf(frame)
-		if from.Role != to.Role && (kind == protocol.KindOrders || kind == protocol.KindVotes) && len(frame) > 100 {
+		if from.Role != to.Role && (kind == protocol.KindOrders || kind == protocol.KindVotes) {
 			led[from.At(0)] |= protocol.SetOf(from.Site)
 		}
 		return to.Role != protocol.Shard || to.Group != 0 || !deaf.Has(to.Site) || kind != protocol.KindOrders && kind != protocol.KindRelay
@@ -58,7 +58,9 @@ func TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators(t *testing.T) {
 	r.startLoad(rate)
 	r.Run(settling)
 	first := protocol.Node{Role: protocol.Shard}
-	deaf = led[first]
+	if deaf = led[first]; deaf.Len() != 1 {
+		t.Fatalf("the shard was led from %d sites before the fault", deaf.Len())
+	}
 	r.Run(3 * time.Second)
 	for group, sites := range led {
 		if moved := sites.Len() > 1; moved != (group == first) {
