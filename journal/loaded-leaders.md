@@ -28,10 +28,10 @@ So to spread the leaders on purpose under a standing backlog would pay. We did n
 
 | design | outcome |
 |---|---|
-| Take the followers' heartbeats for their pre-votes. | No new message. But the asking is what makes rivals yield, and `TestALateCandidateDoesNotSplitTheVote` and trap 16 failed. |
+| Take the followers' heartbeats for their pre-votes. | No new message. Its code was not kept. The asking is what makes rivals yield, and `TestALateCandidateDoesNotSplitTheVote` and trap 16 failed. |
 | Ask at 250 ms, as the leases end, and hold the answers until 325 ms after the last heartbeat. | In four seeds of `two-sites`, candidates stood at 323 to 366 ms, for 361 to 408. But `late` then passed for a silence in some groups and not in others. They moved one after another, and 2 seeds of 16 waited over 2 s. |
 | The same, and a leader that is heard again counts as evicted, so that the others follow. | The same two seeds failed. A stop of a third of a second would also have moved every group. |
-| **Hold them until 360 ms after the last heartbeat, and 300 after the last entry.** | No seed of 16 failed. FIGURES |
+| **Hold them until 360 ms after the last heartbeat, and 300 after the last entry.** | No seed of 16 failed. In the same four of `two-sites`, candidates stood at 340 to 388 ms, and led at 445 to 556, for 489 to 585. That build also has others' work. |
 
 A replica that keeps being stopped does not ask early. The floor of 300 ms is out of reach while a delay of 300 ms must not look like a silence.
 
