@@ -987,3 +987,4 @@ Three readers who wrote none of these changes judged them.
 | `TestDiagnosis` ("ranges are too large") | The warning has new words, since audits and moves now take a range in slices. | The same size of range, level and spare sites. verdict: awaited |
 | the other tests of `leadership/backlog_test.go`; `TestAMachineIsFullWhileHardlyACoreIsIdle`; `proof` of package `consensus`; `TestABacklogOnLinksThatWaverCostsNoLeader` | They call the new signatures. The last one's body moved to a helper, unchanged. | verdict: awaited |
 | `BenchmarkMove` | It hung, since its leaders had no witness. Its body is now `benchmarkMove`, which `BenchmarkMoveLargeRanges` calls too. | It has the same sizes, and asserts nothing. verdict: awaited |
+| `BenchmarkView` | It also takes the replies in `Effects.Local`, where those that follow a sort now go ([6801](bugs/6801-wrong-replica-sends-its-pieces.md)). | It has the same sizes, and asserts nothing. verdict: awaited |

@@ -24,7 +24,7 @@ Crossings are those of one coin between sites, for one of the two questions. Onl
 ## The design
 
 The validator sends the coins to the leader, and to one other replica, the *backer*. The next entry names the look-up and the leader's term, in about 12 bytes. Both read their sets after that entry, and the validator tells a state once both have given it.
-They need not read at the same position. Each sound replica's word is linearizable by itself, so two that agree are right if either replica is sound.
+They need not read at the same position. Once the entry is committed each sound replica's word is linearizable, so two that agree are right if either replica is sound. Only the leader shows that commit, so [its names are guarded](bugs/6800-flipped-name-at-a-deposed-leader.md).
 
 - **The backer may be ahead of the commit,** since followers now apply entries early. A deposed leader's entry could name the look-up for a stale follower, whose word would then back a wrong leader's. So both words must name the same term.
 - **The backer is whoever answers first** when all are asked, which one look-up a second does. That is usually the own site's replica. If it is 50 ms behind the leader, the others are asked too.

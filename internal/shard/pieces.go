@@ -106,7 +106,7 @@ func (s *Shard) sortSome() (more bool) {
 			p.pieceOf((*protocol.Hash)(h)).minus((*protocol.Hash)(h))
 		}
 		p.reading = nil
-		s.answerView(p.asker, p.ask)
+		s.answerView(p.asker, p.ask, s.out.PostLocal) // our state may have come into doubt since the request was let in
 	}
 	return s.sorter.unfinished() >= 0
 }

@@ -18,7 +18,8 @@ import (
 // A sound replica's word is thus linearizable, and two words that agree are right if either replica is sound.
 // The leader's word shows that the entry is committed. Since the other names the same term, it may come from a replica that does not know that yet.
 //
-// What waits here needs no guard against a flipped bit, which would only make the two words differ. The names do, since both replicas go by them.
+// What waits here needs no guard against a flipped bit, which would only make the two words differ. The names do, since both replicas go by them,
+// and a deposed leader that took a look-up for named would give the same stale word as a follower that is ahead.
 
 const (
 	// maxEntryNames bounds the look-ups that one entry names. Further ones are dropped, and will be repeated.
@@ -49,8 +50,18 @@ func (n *names) code(c *wire.Codec) {
 
 func (n lookupName) sum() guard.Sum { return sumOfNode(n.from).And(guard.Sum(n.id)) }
 
+func (n names) sum() (sum guard.Sum) {
+	for _, name := range n.list {
+		sum = sum.And(name.sum())
+	}
+	return sum
+}
+
 // A naming is the entry that has named a look-up.
-type naming struct{ term, entries uint64 }
+type naming struct {
+	term, entries uint64
+	nameSum       guard.Sum
+}
 
 // A reading is a look-up that waits for its entry, or for coins that are held.
 type reading struct {
@@ -77,10 +88,12 @@ type readings struct {
 }
 
 func (rs *readings) namingOf(name lookupName) naming {
-	if n, found := rs.named[name]; found {
-		return n
+	n, found := rs.named[name]
+	if !found {
+		n, found = rs.older[name]
 	}
-	return rs.older[name]
+	guard.Check(!found || n.nameSum == name.sum())
+	return n
 }
 
 // drop removes the readings for which ends is true.
@@ -101,7 +114,7 @@ func (rs *readings) note(n names, entries uint64) {
 	}
 	for _, name := range n.list {
 		if rs.namingOf(name).term != n.term {
-			rs.named[name] = naming{n.term, entries}
+			rs.named[name] = naming{n.term, entries, name.sum()}
 		}
 	}
 	rs.stale = true
@@ -138,7 +151,11 @@ func (s *Shard) applyNames(n names) {
 	case s.leader == nil:
 		rs.note(n, entries)
 	default:
-		s.whenWitnessed(func() { rs.note(n, entries) })
+		sum := n.sum()
+		s.whenWitnessed(func() {
+			sum.Check(n.sum())
+			rs.note(n, entries)
+		})
 	}
 }
 

@@ -34,7 +34,8 @@ func BenchmarkView(b *testing.B) {
 					if !asked {
 						_, asked = s.Receive(0, protocol.Node{Role: protocol.Validator}, &ask), true
 					}
-					for _, sent := range s.Step(statemachine.Clock{}).Send {
+					effects := s.Step(statemachine.Clock{})
+					for _, sent := range append(effects.Send, effects.Local...) {
 						view := sent.Message.(*protocol.View)
 						protocol.EncodeAt(release.Columns, view)
 						ask.From, ask.Piece, asked = view.To, view.NextPiece, false

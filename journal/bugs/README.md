@@ -641,3 +641,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [6600](6600-limits-of-the-large-size.md) | The large size misses three aims of time | open |
 | [6700](6700-damaged-replicas-drop-the-log.md) | Four damaged replicas drop the log that the fifth needs to mend them | mended |
 | [6200](6200-lanes-overflow-a-full-link.md) | Lanes overflowed a full link, and lost its heartbeats | mended |
+| [6800](6800-flipped-name-at-a-deposed-leader.md) | A flipped name at a deposed leader lets a spent coin be called unspent | mended |
+| [6801](6801-wrong-replica-sends-its-pieces.md) | A replica that is found wrong amid a sort still answers an auditor | mended |

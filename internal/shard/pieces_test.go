@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/internal/base/table"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
+)
+
+var auditor = protocol.Node{Role: protocol.Validator}
+
+// sortingFollower returns a follower that has begun to sort a range for an audit, and has a spend of one of its coins ahead.
+// It also returns the range's folded coins at the cut, and the hashes that an undo will put back.
+func sortingFollower(t *testing.T) (s *Shard, cut map[protocol.Hash]int, spent []protocol.Hash) {
+	s = followerWith(t, 200_000) // so a range takes two steps
+	t.Cleanup(s.Close)
+	s.Limits.ViewPartBytes = 1 << 20
+	s.configSum = guard.Shallow(&s.Config)
+	s.Apply(EntryOf(0, &protocol.Orders{Audit: protocol.Marker{Number: 1}}))
+	s.marked, cut = 0, map[protocol.Hash]int{}
+	coins := s.set.Part(0)
+	for _, h := range coins {
+		h.Fold()
+		cut[h]++
+	}
+	id := protocol.BatchID{Term: 1, Sequence: 1}
+	prepare := protocol.NewPrepare(id, []protocol.Share{{Inputs: []protocol.Hash{coins[0], coins[len(coins)-1]}}})
+	s.ApplyAhead(EntryOf(0, &protocol.Orders{Prepares: []protocol.Prepare{prepare}}), 1)
+	spent = s.groups[0].batches[0].Inputs
+	s.ApplyAhead(EntryOf(0, &protocol.Orders{Resolves: []protocol.Resolve{{Batch: id, Runs: []protocol.Run{{To: 1, Keep: true, Number: 1}}}}}), 1)
+	s.answerView(auditor, protocol.ViewAsk{Number: 1, To: 1}, s.out.Post)
+	if s.Step(statemachine.Clock{}); len(s.ahead) != 2 || s.sorter.unfinished() < 0 {
+		t.Fatal("it is not both ahead and sorting")
+	}
+	return s, cut, spent
+}
+
+// coinsIn adds up the views among some messages.
+func coinsIn(sent []statemachine.Envelope) map[protocol.Hash]int {
+	coins := map[protocol.Hash]int{}
+	for _, envelope := range sent {
+		if view, is := envelope.Message.(*protocol.View); is {
+			for sign, list := range map[int][]byte{1: view.Plus, -1: view.Minus} {
+				for _, h := range table.Records[protocol.Hash](list) {
+					coins[h] += sign
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(coins, func(_ protocol.Hash, n int) bool { return n == 0 })
+	return coins
+}
+
+func TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut(t *testing.T) {
+	s, cut, _ := sortingFollower(t)
+	s.Undo()
+	var sent []statemachine.Envelope
+	for {
+		effects := s.Step(statemachine.Clock{})
+		sent = slices.Concat(sent, effects.Send, effects.Local)
+		last := sent[len(sent)-1].Message.(*protocol.View)
+		if last.To == 1 {
+			break
+		}
+		s.answerView(auditor, protocol.ViewAsk{Number: 1, To: 1, Piece: last.NextPiece}, s.out.Post)
+	}
+	if len(sent) < 2 || !maps.Equal(coinsIn(sent), cut) {
+		t.Errorf("%d replies do not add up to the range as it was at the cut", len(sent))
+	}
+}
+
+// The request came while the replica was sound. A server sends [statemachine.Effects.Send] whatever has happened since.
+func TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces(t *testing.T) {
+	s, _, spent := sortingFollower(t)
+	spent[0][31] ^= 1
+	s.Undo()
+	effects := s.Step(statemachine.Clock{})
+	if effects.Wrong == nil || s.sorter.unfinished() >= 0 {
+		t.Fatal("the flip went unnoticed, or the sort has not ended")
+	}
+	if coins := coinsIn(effects.Send); len(coins) > 0 {
+		t.Errorf("it sent %d coins of a view that is wrong", len(coins))
+	}
+}
