@@ -38,4 +38,4 @@ We compared all that `carryOutEntry` writes with the snapshot. Only the names of
 
 ## What was not done
 
-We ran no real processes and none of 1952eb96's. The simulator did not find either bug, and we did not teach it to flip a name.
+With the mends, 60 ordinary seeds passed, and 24 with `--level 2 --finalise --with replace-saved-entries`. But we ran no real processes, and none of 1952eb96's. The simulator had found neither bug, and we did not teach it to.
