@@ -50,7 +50,7 @@ func (w *Wallet) date(ctx context.Context, c Cluster, book []bookedOrder) error 
 		if err := w.update(func(a account) error {
 			for i, o := range chunk {
 				if !times[i].IsZero() {
-					a.noteDate(o, times[i].Add(-c.Info().ClockLead))
+					a.noteDate(o, times[i])
 				}
 			}
 			return nil
@@ -61,6 +61,7 @@ func (w *Wallet) date(ctx context.Context, c Cluster, book []bookedOrder) error 
 	return nil
 }
 
+// noteDate takes the time as it was logged. How far the cluster is ahead now says nothing of how far it was then.
 func (a account) noteDate(o *bookedOrder, at time.Time) {
 	o.Date = orderDate{o.Payment, at.UTC()}
 	o.takeDate()

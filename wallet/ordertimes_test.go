@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -39,6 +40,27 @@ func TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled(t *testing.T) {
 			if r := must(w.Orders(ctx, c, order))[0]; !r.Time.Equal(settled) || !r.Exact {
 				t.Errorf("it is booked %s after it settled, and exact is %t", r.Time.Sub(settled), r.Exact)
 			}
+		}
+	}
+}
+
+// A ledgerDatingAhead has had its time put ahead since it confirmed its orders.
+type ledgerDatingAhead struct {
+	ledgerDating
+	lead time.Duration
+}
+
+func (l ledgerDatingAhead) Info() client.Info { return ledgerAhead{l.ledger, l.lead}.Info() }
+
+// Bug 6830.
+func TestAnOrdersTimeDoesNotDependOnWhenAWalletAsks(t *testing.T) {
+	l, ctx, bank := newLedger(), t.Context(), create(t)
+	order := signed(must(bank.PrepareMint(ctx, l, bank.Address(), 1000, time.Hour)))
+	settled := must(bank.Submit(ctx, l, order)).Saved.Truncate(time.Second)
+	for _, lead := range []time.Duration{0, 48 * time.Hour} {
+		l.elapsed = time.Hour + lead
+		if r := must(create(t).Orders(ctx, ledgerDatingAhead{ledgerDating{l, settled}, lead}, order))[0]; !r.Time.Equal(settled) || !r.Exact {
+			t.Errorf("with the cluster %s ahead, it is booked %s after it settled, and exact is %t", lead, r.Time.Sub(settled), r.Exact)
 		}
 	}
 }

@@ -34,4 +34,4 @@ The tests are `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled`, `Tes
 
 ## Attack
 
-Nobody has attacked the fix yet.
+A second reader found that the time depended on when a wallet asked ([6830](6830-orders-time-depends-on-when-it-is-asked.md)).
