@@ -31,7 +31,7 @@ On four crowded cores, 120 million coins took 4.6, 4.7 and 5.4 s before, and 4.8
 On 40 machines, shards of 500 million coins then started within 35 s, and returning ones had recovered after 21 to 36 s, under an overload. Shards of 400 million had taken 20 to over 45 s.
 
 A shard's log of 512 MiB lasted about a minute at the peak. It now grows as large as the checkpoint, or to 8 GiB, since a coordinator's checkpoint is smaller than ten minutes of its log.
-Our first rule for room was a quarter of the disk. The machines' disks call themselves 252 GB and have 11 free, so that was never true. No more than 4 GiB need now be free.
+Our first rule for room was a quarter of the disk. The machines' disks call themselves 252 GB and have 11 free, so that was never true. No more than 4 GiB need now be free, and [as much again for each coordinator of the host](bugs/6831-long-logs-leave-no-room-for-a-volume.md).
 That leaves those machines about five minutes of log beside 500 million coins. A replica that restarts reads the header of every record, which a long log makes slower; we have not timed that.
 
 We left the pace alone. A replica already pulls from a follower, at 1.5 times the log's rate or whatever more forms no queue. At 400,000 a second, two sites' return after 20 s cost 1.05 s at most.

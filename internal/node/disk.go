@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -67,10 +69,21 @@ func roomAt(path string) (freeBytes, sizeBytes int64, _ error) {
 // leastSpareBytes is far more than a replica writes between two looks at its disk, and mostSpareBytes than all of a host's do.
 const leastSpareBytes, mostSpareBytes = 1 << 30, 4 << 30
 
-// roomToSpare reports whether a quarter of the disk is free, within those bounds. The host's other replicas may need that.
 func (n *node) roomToSpare() bool {
 	free, size, err := roomAt(n.DataDir)
-	return err == nil && free >= min(max(size/4, leastSpareBytes), mostSpareBytes)
+	return err == nil && free >= n.spareBytes(size)
+}
+
+// spareBytes returns how much of a disk a long log leaves to the host's replicas: a quarter, within those bounds.
+// The upper one grows by a volume for each coordinator, since those write one at a stroke, and at all sites together.
+func (n *node) spareBytes(diskBytes int64) int64 {
+	most := int64(mostSpareBytes)
+	for _, coordinator := range n.Cluster.NodesOf(protocol.Coordinator) {
+		if n.shareAHost(n.Self, coordinator) {
+			most += outcome.DefaultVolumeBytes
+		}
+	}
+	return min(max(diskBytes/4, leastSpareBytes), most)
 }
 
 // watchRoom keeps a history of the free room, until ctx ends.

@@ -643,3 +643,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [6200](6200-lanes-overflow-a-full-link.md) | Lanes overflowed a full link, and lost its heartbeats | mended |
 | [6800](6800-flipped-name-at-a-deposed-leader.md) | A flipped name at a deposed leader lets a spent coin be called unspent | mended |
 | [6801](6801-wrong-replica-sends-its-pieces.md) | A replica that is found wrong amid a sort still answers an auditor | mended |
+| [6830](6830-orders-time-depends-on-when-it-is-asked.md) | An order's exact time depends on when a wallet asks for it | mended |
+| [6831](6831-long-logs-leave-no-room-for-a-volume.md) | Long logs leave no room to bind a volume | mended, but for small disks |

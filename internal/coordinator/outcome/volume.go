@@ -21,8 +21,8 @@ import (
 const (
 	// With 10-second buckets a volume spans up to 11 hours, and its index takes one read.
 	defaultVolumeBuckets = 4096
-	// defaultVolumeBytes bounds the disk that binding needs, and what one repair fetches.
-	defaultVolumeBytes = 4 << 30
+	// DefaultVolumeBytes bounds the disk that binding needs, and what one repair fetches.
+	DefaultVolumeBytes = 4 << 30
 
 	indexOffset = 5
 	indexBlock  = -1
