@@ -182,7 +182,7 @@ func (r *run) checkCoins(coins map[money.Coin]int) {
 			value++
 		} else if outcome != check.Expired {
 			r.violate("a mint after the restore is %s", outcome)
-		} else if expiries++; expiries == 1 {
+		} else if expiries++; expiries == 1 && r.plan.successions {
 			r.expectFirstIssuer()
 		} else if expiries == mostExpiredMints {
 			r.violate("%d mints after the restore have expired", expiries)
