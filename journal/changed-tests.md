@@ -975,16 +975,16 @@ Three readers who wrote none of these changes judged them.
 | `ledger.Submit` of the wallet's tests; `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss` | The fake takes a payment with no outputs. The fuzzer's files are in memory. | As strict: the same inputs, judge and time. No verdict there depends on a sync. |
 | `TestOneFlippedBitStopsNoCoordinatorForGood`, `flipInTable` | It looks for the payment's tag and tail in a bucket's list, since the table has gone. | As strict: the same bit, restarts and limits, and by reading it hits the live name. But a stale copy would also count as found, so a later change of layout could pass unseen. |
 | `TestNobodyIsBlamedForOverloadOrForASilentShard` | A further minute beside a silent shard, on a full link. | Stricter. With the mended windows it no longer filled the link, and missed its planted bug. |
-| `TestOnlyALeaderThatGainsOnABacklogMayBeLate`, `TestTheStartOfALoadIsNotTakenForTheUsualOne` | A step from idle now excuses a leader, on purpose, so one case of the first is reversed. The second gave way to `TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest` and `TestAStepFromIdleExcusesNoLaterFault`. `TestALeaderThatBecameThinWhileItWasQuietIsReplaced`, which that rule served, is unchanged. | verdict: awaited |
-| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none, and take under a packet each. That bound was three quarters of one for a few minutes, which is about the mean, and failed by chance. No wait changed. | verdict: awaited |
-| `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAClockThatIsBehindCallsNoLostPaymentExpired`, `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` | They were expected failures, and now take the step that their cure adds: the licence, a second build, the map's command, or the cluster's word on the time. | Each still asserts that its loss does not happen. The first two are no longer of a trial, which has no licence. verdict: awaited |
-| `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. verdict: awaited |
-| `TestOutcomesDoNotGrowWithoutABoundByDefault` | It was an expected failure, which showed that a coordinator with no retention keeps growing. It now shows that `init` founds no such cluster. | A coordinator that is told to keep outcomes must grow, so the cure is in `init`. verdict: awaited |
-| `TestInitFoundsACluster`, `TestInitMakesAProductionClusterChooseItsAnchors`, `initOn` | They give `init` a retention, which it now demands. | No assertion changed. verdict: awaited |
-| `checkCoins` of the simulator's restores | If its first mint expires, the operator expects the first issuer again. Ten that expire are a violation, where it used to try for ever. | The test was wrong: in seed 70899865515801 at 37a6f0a8 the log rightly still awaited a successor, and the manual has the operator repeat that command. Every check is kept. verdict: awaited |
-| `TestSecretsArePrivateAndNeverReplaced` | It gave a key the mode 0640, which is now accepted on purpose, and gives it 0604. | `TestASecretMayBeReadByItsGroupAndByNobodyElse` adds seven modes. verdict: awaited |
-| `fewestHosts`, which `TestTheSizingTableIsWhatInitChooses` and two others call | It calls `Need.FewestHosts` and `Need.Fit`, as `init` now does. | No assertion changed. verdict: awaited |
-| `TestDiagnosis` ("ranges are too large") | The warning has new words, since audits and moves now take a range in slices. | The same size of range, level and spare sites. verdict: awaited |
-| the other tests of `leadership/backlog_test.go`; `TestAMachineIsFullWhileHardlyACoreIsIdle`; `proof` of package `consensus`; `TestABacklogOnLinksThatWaverCostsNoLeader` | They call the new signatures. The last one's body moved to a helper, unchanged. | verdict: awaited |
-| `BenchmarkMove` | It hung, since its leaders had no witness. Its body is now `benchmarkMove`, which `BenchmarkMoveLargeRanges` calls too. | It has the same sizes, and asserts nothing. verdict: awaited |
-| `BenchmarkView` | It also takes the replies in `Effects.Local`, where those that follow a sort now go ([6801](bugs/6801-wrong-replica-sends-its-pieces.md)). | It has the same sizes, and asserts nothing. verdict: awaited |
+| `TestOnlyALeaderThatGainsOnABacklogMayBeLate`, `TestTheStartOfALoadIsNotTakenForTheUsualOne` | A step from idle now excuses a leader, on purpose, so one case of the first is reversed. The second gave way to `TestAfterAStepFromIdleALeaderIsHeldToHalfOfItsBest` and `TestAStepFromIdleExcusesNoLaterFault`. `TestALeaderThatBecameThinWhileItWasQuietIsReplaced`, which that rule served, is unchanged. | Laxer on purpose, and accepted: both stated the rule that was replaced, and neither was a limit of a run with faults. The new tests bound the excuse in rate and in time. |
+| `TestAClientsConnectionsAndHeartbeatsFollowItsLoad` | A client now opens further streams beyond 1,024 payments a second, and not 256. So its burst is 2,400 in 0.6 s, for 800 in 0.8 s, and it first checks that 350 a second open none, and take under a packet each. That bound was three quarters of one for a few minutes, which is about the mean, and failed by chance. No wait changed. | As strict: the same waits and exact counts, at a higher rate, and one more stage. |
+| `TestFreshBundlesThatAreInstalledTwiceFoundOneLedger`, `TestAClockThatIsBehindCallsNoLostPaymentExpired`, `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestAnOrderThatAnotherWalletSubmittedIsBookedWhenItSettled` | They were expected failures, and now take the step that their cure adds: the licence, a second build, the map's command, or the cluster's word on the time. | Each still asserts that its loss does not happen. The first two are no longer of a trial, which has no licence. As strict: the first opens a fifth site too, and the last asks for the exact second, where it allowed two. The second now shows a refusal and a new build, and a trial's remaining loss is in the guarantees. |
+| `TestEachNodeGetsOnlyItsOwnSecrets`, `MakeInAnotherBoot`, `MakeWithNoUptime`, `samples` of the protocol | A replica's bundle has `licence.txt`, the uptime's type has moved, and `Proofs` has a new field. | No check is dropped. As strict: the lists of files are still exact. |
+| `TestOutcomesDoNotGrowWithoutABoundByDefault` | It was an expected failure, which showed that a coordinator with no retention keeps growing. It now shows that `init` founds no such cluster. | A coordinator that is told to keep outcomes must grow, so the cure is in `init`. Another test under the old name, and accepted: the old one could never pass. A cluster that already runs, or is later told `forever`, still grows, as the manual says. |
+| `TestInitFoundsACluster`, `TestInitMakesAProductionClusterChooseItsAnchors`, `initOn` | They give `init` a retention, which it now demands. | No assertion changed. As strict: the same complaints are expected. |
+| `checkCoins` of the simulator's restores | If its first mint expires, the operator expects the first issuer again. Ten that expire are a violation, where it used to try for ever. | The test was wrong: in seed 70899865515801 at 37a6f0a8 the log rightly still awaited a successor, and the manual has the operator repeat that command. Every check is kept. The harness was wrong, since it had no operator to call off a change of issuer. **Laxer in seeds with no succession, and restored:** only the others repeat the command ([why](licence-second-reading.md#the-mint-after-a-restore)). The bound of ten is stricter. |
+| `TestSecretsArePrivateAndNeverReplaced` | It gave a key the mode 0640, which is now accepted on purpose, and gives it 0604. | `TestASecretMayBeReadByItsGroupAndByNobodyElse` adds seven modes. The product accepts more on purpose, and the tests say exactly how much: a group's writing or executing, and any right of others, are refused. |
+| `fewestHosts`, which `TestTheSizingTableIsWhatInitChooses` and two others call | It calls `Need.FewestHosts` and `Need.Fit`, as `init` now does. | No assertion changed. As strict: the table must still match. |
+| `TestDiagnosis` ("ranges are too large") | The warning has new words, since audits and moves now take a range in slices. | The same size of range, level and spare sites. As strict: only the words differ. |
+| the other tests of `leadership/backlog_test.go`; `TestAMachineIsFullWhileHardlyACoreIsIdle`; `proof` of package `consensus`; `TestABacklogOnLinksThatWaverCostsNoLeader` | They call the new signatures. The last one's body moved to a helper, unchanged. | As strict: the same numbers and draws. |
+| `BenchmarkMove` | It hung, since its leaders had no witness. Its body is now `benchmarkMove`, which `BenchmarkMoveLargeRanges` calls too. | It has the same sizes, and asserts nothing. No check is lost, and it now fails where it hung. |
+| `perform` of the narrow faults' stories | Its clock starts after a duty is set up. | As strict: only the new duty takes time to set up. |
