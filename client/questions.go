@@ -62,7 +62,7 @@ func outcomesRequest(refs []money.Ref, packed bool) *api.OutcomesRequest {
 
 func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinState, error) {
 	return askEach(ctx, c, coins, coinsRequest, func(ctx context.Context, v validator, request *api.CoinsRequest) ([]api.CoinState, error) {
-		if stream := v.lookUps(); stream != nil && len(request.Coins) == 0 && len(request.PackedCoins) <= maxStreamedCoinBytes {
+		if stream := v.lookUps(); stream != nil && suitsStream(request) {
 			return stream.ask(ctx, request.PackedCoins)
 		}
 		response, err := v.provider.Coins(ctx, connect.NewRequest(request))

@@ -8,12 +8,22 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 )
 
 // A call costs both ends several times what a stream's message does. So a look-up of a few coins goes on the validator's first stream, if that is open.
 
 // maxStreamedCoinBytes is about fifty coins. A call of more costs little for each, and would hold up the stream's payments.
 const maxStreamedCoinBytes = 4 << 10
+
+// suitsStream reports whether a look-up is short, and well formed. A validator would end the stream for one that is not, and the payments on it would have to move.
+func suitsStream(request *api.CoinsRequest) bool {
+	if len(request.PackedCoins) == 0 || len(request.PackedCoins) > maxStreamedCoinBytes {
+		return false
+	}
+	_, err := money.DecodeCoins(request.PackedCoins, api.MaxRequestItems)
+	return err == nil
+}
 
 // streamLookUps are the look-ups that one stream carries.
 type streamLookUps struct {

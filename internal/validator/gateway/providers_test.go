@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
@@ -20,6 +22,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/sender"
+	"kestrel.example/kestrel/money"
 )
 
 // settleTime is how long a distantCore takes over a payment.
@@ -71,6 +74,7 @@ type fiveSites struct {
 	cores                 map[protocol.Node]*distantCore
 	lost                  map[protocol.Node]*atomic.Bool // its packets vanish
 	conns, writes, copies atomic.Int64
+	dials                 atomic.Int64
 	dialled               sync.Map // the nodes
 }
 
@@ -105,6 +109,7 @@ func withFiveSites(t *testing.T, test func(*testing.T, *fiveSites)) {
 				return nil, err
 			}
 			s.conns.Add(1)
+			s.dials.Add(1)
 			s.dialled.Store(nodes[address], true)
 			return &watchedConn{Conn: conn, sites: s, lost: s.lost[nodes[address]]}, nil
 		}
@@ -355,4 +360,23 @@ func CheckStallAndLoss(t *testing.T, dial func(context.Context, client.Config) (
 			}
 		})
 	}
+}
+
+// The client's look-ups share a stream with its payments, and a validator ends a stream that brings a coin which cannot exist.
+func TestALookUpOfAnImpossibleCoinFailsAlone(t *testing.T) {
+	withFiveSites(t, func(t *testing.T, s *fiveSites) {
+		c, p := s.client.(*client.Client), s.payment()
+		coin := p.Coin(p.ID(), 0)
+		if _, err := c.Coins(t.Context(), coin); err != nil {
+			t.Fatal(err)
+		}
+		dials := s.dials.Load()
+		coin.Value = money.MaxValue + 1
+		if _, err := c.Coins(t.Context(), coin); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("the look-up gave %v", err)
+		}
+		if time.Sleep(time.Second); s.dials.Load() > dials {
+			t.Errorf("it cost %d connections", s.dials.Load()-dials)
+		}
+	})
 }
