@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
@@ -93,4 +94,62 @@ func TestDatagramsAreRefusedOnceTheirLinkHasEnded(t *testing.T) {
 	}
 	from.Close()
 	eventually(t, "the inlets closed", func() bool { return inlets() == 0 })
+}
+
+// A shortCut hands a sender's packets straight to a node, which sends its reports to a port.
+type shortCut struct {
+	to   *peer
+	port *net.UDPConn
+}
+
+func (s shortCut) Path() (time.Duration, int) { return patience, datagram.MaxPacketBytes }
+
+func (s shortCut) WriteTrain(train []byte, _ int) {
+	s.to.takeTrain(train, s.port, s.port.LocalAddr().(*net.UDPAddr).AddrPort())
+}
+
+func TestARevokedNodesDatagramsAreNotDelivered(t *testing.T) {
+	b := newTestbed(t)
+	way := shortCut{b.start(shardA), must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+	defer way.port.Close()
+	greeting, frame := b.hello(), []byte{byte(protocol.KindRaftLog)}
+	greeting.lane = protocol.Ordered
+	stolen := b.intrude(b.configOf(shardB, shardA), shardA, greeting.encode(), whole(frame...))
+	way.to.expect(shardB, frame)
+	thief := datagram.NewSender(must(secretOf(&conn{Conn: stolen.(*tls.Conn)})), way)
+	thief.Room(time.Now())
+	send := func(sequence uint64) {
+		thief.Send(time.Now(), piece{sequence: sequence, body: frame, sum: sumOf(frame)}.append(nil))
+	}
+	send(1)
+	way.to.expect(shardB, frame)
+
+	next := b.cluster.Map().Next()
+	next.Revoked = []string{shardB.Serial(0)}
+	b.cluster.Adopt(next)
+	way.to.FollowMap()
+	send(2)
+	way.to.expectRefusal(stolen, "the revoked node")
+	if way.to.Close(); len(way.to.received) > 0 {
+		t.Error("a datagram was delivered after the revocation")
+	}
+}
+
+func TestALinkEndsIfItsGreetingCannotBeAnswered(t *testing.T) {
+	b := newTestbed(t)
+	to, greeting := b.start(shardA), b.hello()
+	greeting.lane = protocol.Ordered
+	to.mu.Lock() // which keeps it from answering
+	raw := b.intrude(b.configOf(shardB, shardA), shardA, greeting.encode()).(*tls.Conn).NetConn().(*net.TCPConn)
+	time.Sleep(100 * time.Millisecond) // until it has read the greeting
+	raw.SetLinger(0)
+	raw.Close()
+	to.mu.Unlock()
+	time.Sleep(100 * time.Millisecond)
+	eventually(t, "the inlet closed", func() bool {
+		for range to.inlets.Range {
+			return false
+		}
+		return true
+	})
 }

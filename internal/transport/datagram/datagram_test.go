@@ -22,6 +22,7 @@ type model struct {
 	loss, reportLoss float64
 	queue, queueBack time.Duration
 	refusing         bool
+	packetBytes      int
 	tamper           func(packet []byte) [][]byte
 
 	out, back []arrival
@@ -40,7 +41,7 @@ type arrival struct {
 
 func newModel(t *testing.T) *model {
 	m := &model{
-		T: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1, 0), tamper: func(p []byte) [][]byte { return [][]byte{p} },
+		T: t, packetBytes: MaxPacketBytes, random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1, 0), tamper: func(p []byte) [][]byte { return [][]byte{p} },
 		sent: map[uint64][]byte{}, delays: map[uint64]time.Duration{}, returned: map[uint64]bool{}, sentAt: map[uint64]time.Time{},
 	}
 	m.sender = NewSender(Secret{1, 2, 3, idBytes: 4}, m)
@@ -62,7 +63,7 @@ func (m *model) check(block []byte) uint64 {
 	return n
 }
 
-func (m *model) Path() (time.Duration, int) { return 2 * oneWay, MaxPacketBytes }
+func (m *model) Path() (time.Duration, int) { return 2 * oneWay, m.packetBytes }
 
 func (m *model) WriteTrain(train []byte, packetBytes int) {
 	m.wireBytes += len(train)
@@ -254,5 +255,35 @@ func TestKeysChangeAndBelongToOneSecretAndDirection(t *testing.T) {
 	nonce := make([]byte, 12)
 	if bytes.Equal(from.keys[0].Seal(nil, nonce, nil, nil), from.keys[1].Seal(nil, nonce, nil, nil)) {
 		t.Error("the key has not changed")
+	}
+}
+
+// A sender that was stopped may hear that a block was lost only after it has learnt that packets must be smaller.
+func TestABlockThatNoLongerFitsIsReturned(t *testing.T) {
+	m := newModel(t)
+	m.run(time.Second, 1000)
+	m.loss = 1
+	m.run(beat, dataPackets*maxBodyBytes)
+	m.loss, m.packetBytes = 0, 1200
+	m.sender.rest(m.now, restAfterQueue)
+	m.now = m.now.Add(askEvery)
+	m.sender.Room(m.now) // it polls
+	m.run(beat+oneWay, 0)
+	m.now = m.now.Add(restAfterQueue)
+	m.finish()
+}
+
+// Polls pass such a path, so the sender keeps trying it.
+func TestAPathThatLosesOnlyLargePacketsIsSeldomTried(t *testing.T) {
+	m := newModel(t)
+	m.tamper = func(p []byte) [][]byte {
+		if len(p) > MaxPacketBytes/2 {
+			return nil
+		}
+		return [][]byte{p}
+	}
+	share := m.run(30*time.Second, 20_000)
+	if m.finish(); share > 0.05 {
+		t.Errorf("it took %.3f of the bytes", share)
 	}
 }

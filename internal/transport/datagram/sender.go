@@ -80,8 +80,10 @@ func (s *Sender) Room(now time.Time) int {
 	if len(s.flights) >= maxFlights {
 		return 0
 	}
-	return max(min(s.windowBytes-s.flyingBytes, dataPackets*(s.packetBytes-overheadBytes)), 0)
+	return max(min(s.windowBytes-s.flyingBytes, s.mostBlockBytes()), 0)
 }
+
+func (s *Sender) mostBlockBytes() int { return dataPackets * (s.packetBytes - overheadBytes) }
 
 // Send sends a copy of a block, which is not empty, and for which there was room.
 func (s *Sender) Send(now time.Time, block []byte) {
@@ -95,6 +97,10 @@ func (s *Sender) launch(now time.Time, f flight) {
 	var block []byte
 	if f.block != nil {
 		block = *f.block
+	}
+	if len(block) > s.mostBlockBytes() { // packets have shrunk since it was taken
+		s.giveBack(f)
+		return
 	}
 	shape := shapeFor(len(block), s.packetBytes, s.loss)
 	if s.unaskedBytes += len(block); shape.asks || f.second || now.Sub(s.askedAt) >= askEvery || s.unaskedBytes >= s.windowBytes/asksPerWindow {
