@@ -645,3 +645,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [6801](6801-wrong-replica-sends-its-pieces.md) | A replica that is found wrong amid a sort still answers an auditor | mended |
 | [6830](6830-orders-time-depends-on-when-it-is-asked.md) | An order's exact time depends on when a wallet asks for it | mended |
 | [6831](6831-long-logs-leave-no-room-for-a-volume.md) | Long logs leave no room to bind a volume | mended, but for small disks |
+| [6860](6860-a-block-outgrows-its-packets.md) | A node crashes when it repeats a block after its packets have shrunk | mended |
+| [6861](6861-a-link-outlives-its-greeting.md) | A link stays open if its greeting cannot be answered | mended |
+| [6862](6862-a-bad-look-up-ends-the-streams.md) | One look-up of an impossible coin ends a client's streams at every site | mended |
