@@ -62,7 +62,14 @@ func (q *Queue[T]) steadyRoom(now time.Duration) int {
 }
 
 // Arrears returns by how many bytes the group has lately carried less than its usual load. That is at most a second of it, as for a new leader.
-func (q *Queue[T]) Arrears() int { return int(max(q.usual-q.carried, 0) * rateMemory.Seconds()) }
+// A load above the rating counts as the rating, since a group that was full has nothing to spare for making up.
+func (q *Queue[T]) Arrears() int {
+	due := q.usual
+	if rated := float64(q.config.RatedPerSecond); rated > 0 {
+		due = min(due, rated)
+	}
+	return int(max(due-q.carried, 0) * rateMemory.Seconds())
+}
 
 func (p *path) overdue(a aims, now time.Duration) bool {
 	return p.flights > 0 && now-p.oldestAt > a.idle+slowestTrip

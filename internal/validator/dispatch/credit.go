@@ -37,11 +37,12 @@ func (c *credit) hear(now time.Duration, m *protocol.Answers) {
 
 // left returns how many usual payments a home may yet be sent. With none unanswered, no later word would come.
 func (h *home) left() int64 {
-	if h.credit.limit == 0 || h.submitted <= 0 && h.credit.limit <= h.credit.sent {
-		return unbounded
+	room := h.backlog.room()
+	if h.credit.limit != 0 && (h.submitted > 0 || h.credit.limit > h.credit.sent) {
+		room = min(room, h.credit.limit-h.credit.sent)
 	}
 	const usual = int64(protocol.UsualSwapBytes)
-	return min((h.credit.limit-h.credit.sent+usual-1)/usual, unbounded)
+	return min((room+usual-1)/usual, unbounded)
 }
 
 // countCredit renews what [Dispatcher.Credit] and [Dispatcher.EarlyRefusal] go by.
