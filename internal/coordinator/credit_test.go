@@ -57,3 +57,11 @@ func TestANewLeaderHasCreditBesideTheBacklogOfItsElection(t *testing.T) {
 		t.Errorf("with a second of the load waiting, %d bytes more may come", in.grants[0].limit-usual)
 	}
 }
+
+// Bug 6900.
+func TestAnOverloadAddsNoCreditForTheNextLeader(t *testing.T) {
+	const rated = 1 << 20
+	if got := window.New[*request](window.Config{LeastBytes: 1 << 10, RatedPerSecond: rated}, 0, window.Legacy{Usual: 3 * rated}).Arrears(); got != rated {
+		t.Errorf("it may make up for %d bytes", got)
+	}
+}

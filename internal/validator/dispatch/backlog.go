@@ -14,7 +14,7 @@ import (
 // So it gets at once only what a failover leaves at the usual rate, oldest first, which includes the payments in doubt.
 // The rest is owed. It follows at the usual rate, and faster as the leader answers.
 //
-// New payments wait behind what is owed, and get no credit while that is long. So no run of elections lets the unanswered ones grow.
+// New payments and repeats take their turn among what is owed, and there is no credit while that is long. So no run of elections lets the unanswered ones grow.
 
 const (
 	// atOnceTime is how much a candidate is sent at once, and how much may be owed, as a time at the usual rate.
@@ -75,6 +75,15 @@ func (d *Dispatcher) resendPayments(group uint16) {
 		}
 	}
 	d.sendOwed(d.env.Now(), h)
+}
+
+// sendInTurn sends a payment at once, unless others are owed.
+func (d *Dispatcher) sendInTurn(now time.Duration, h *home, c *call, i int) {
+	if len(h.backlog.owed) > 0 && !c.hurried {
+		h.owe(c, i)
+	} else {
+		d.frame(now, h, c, i)
+	}
 }
 
 // owe has a payment wait for its turn to be sent.
