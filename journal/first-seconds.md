@@ -101,6 +101,6 @@ the step from idle had left a backlog, so the group had never learnt its usual l
 ## What stands in the way
 
 - The rule that opens a window by one batch's rate, from idle, may now be needless. We did not time the step without it.
-- An overload on fifteen machines still collapsed once terms began to end. Each new leader now has up to three times the credit, so more is sent again at each election. That may make it worse, and has not been tested.
+- An overload on fifteen machines still collapsed once terms began to end. Each new leader now has up to three times the credit, so more is sent again at each election. That is now bounded ([bug 6900](bugs/6900-a-resend-storm-follows-an-election.md)).
 - Credit still shuts the entrance for all coordinators while one of them is slow, and not silent.
 - A leader's cost with 40 shards and 60 validators has not been measured on real processes. Its goroutine takes 1.8 µs a payment there, or 0.05 of a core at 25,000 a second, without its frames' system calls.
