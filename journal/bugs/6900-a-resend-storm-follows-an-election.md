@@ -1,6 +1,6 @@
 # 6900. A storm of resends follows an election amid an overload
 
-Mended, as far as tests of each rule show. 2027-01-10. No answer was wrong.
+Mended, but an election amid an overload still costs 4 s, where the aim is one. 2027-01-10. No answer was wrong.
 
 At three times the rated load, fifteen machines settled 330,000 to 420,000 payments a second for 7 s, with full links. A dip of one second then ended three terms.
 Almost nothing settled for the next 14 s, through 28 elections, while every machine sent 200 to 600 Mbit/s.
@@ -20,6 +20,20 @@ All that filled the new leader's link, so it was replaced, and the next was sent
 2. **New payments and repeats take their turn in that backlog,** and there is no credit while 0.75 s of it is unsent. So elections cannot let the unanswered payments grow (`TestElectionsDoNotLetTheUnansweredPaymentsGrow`).
 3. **A follower passes on 1 MiB at most** of the payments that were sent before its leader took over (`server/relay.go`).
 4. **A new leader's extra credit** is at most a second of the rating.
+
+## On fifteen machines
+
+These are single runs on noisy hosts. Before, the overload itself ended the terms. After, the leading machine was stopped for a second amid 25 s of overload.
+
+| | before | after |
+|---|---|---|
+| the dip | 14 s | 4 s |
+| elections | 28 | 9 |
+| payments a second during the fault | 128,000 | 217,000 |
+| longest wait of `robbed-two-sites` | 1.48 s | 1.67 s |
+
+Two leaders still resigned on full links 14 s later, since they heard no majority.
+One run cannot tell the last row from noise. In the simulator, three seeds of that fault took 1.61, 1.71 and 1.35 s, both before and after.
 
 ## What is not known
 
