@@ -35,3 +35,21 @@ The median machine was idle for 70% of the run, computed for 10%, and spent 11% 
 ## The second question
 
 On the brief's fifteen machines, with 1,500-byte packets, `phones` collapsed and an overload brought 19 elections. One machine showed neither. Look-ups have now left the shards' logs, and load should end no term. Do both hold there?
+
+### Fifteen machines: 51670465
+
+These are the machines of [the earlier runs](lots-on-machines.md), with 40 million coins. The hosts were quieter, and took 5 to 10 of the servers' 120 cores. Each figure is one run. No answer was wrong, and both audits balanced.
+
+| workload, at 170,000 a second | what happened | before |
+|---|---|---|
+| `phones`, 50 providers | All settled, with 10 elections. **But blame moved every group 0.5 s into the step from idle, and the backlog then stayed for 25 s, with waits of 11 s.** Once it had cleared, the p50 was 260 ms and the p99 370. | 114,000 a second, 36 elections |
+| `payday`, the step from idle | 0.85 s | 1.7 s |
+| `robbed-two-sites` | 2.01 s | 2.49 s |
+| `overload` for 15 s | **Two evictions and a blame came 4 s in, and the next four seconds settled 17,000 to 74,000.** Then 400,000 settled, with the leaders scattered. The oldest payments were given up at 25 s, while the median waited 11. | 19 elections |
+
+- The backlog of `phones` stayed at one slower machine, which led a coordinator and a shard. That coordinator's loop was on a core for 64% of the time, at 85,000 payments a second. Other sites' machines were two thirds idle.
+- With only 50 providers a validator took 84 µs for each payment, and over half of that was HTTP: calls for look-ups, responses on streams, and their wake-ups.
+
+## The third question
+
+The large size is `phones` from 10,000 providers. No one machine can hold that many clients beside a cluster. Do forty machines carry two fifths of the rate from all 10,000, with an audit under load, and through `two-sites`?
