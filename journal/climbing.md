@@ -53,3 +53,22 @@ These are the machines of [the earlier runs](lots-on-machines.md), with 40 milli
 ## The third question
 
 The large size is `phones` from 10,000 providers. No one machine can hold that many clients beside a cluster. Do forty machines carry two fifths of the rate from all 10,000, with an audit under load, and through `two-sites`?
+
+### Forty machines and 10,000 providers: 2cb76fca
+
+This had `init`'s own layout: six shards of 500 million coins, six validators, two checkers and five coordinators a site. Packets held 9,000 bytes, so datagrams were in use. Fifteen generators of eight cores ran 667 clients each, with their journals in memory.
+The hosts took 28 of the servers' 320 cores. No answer was wrong. **The generators were the limit, so this run shows costs and not waits.**
+
+| offered a second | settled | generators | validators |
+|---|---|---|---|
+| 200,000, for 20 s | all; the p50 was about 280 ms | Two or three ran seconds late, and set the p99 at 2 to 4 s. The others' was 350 to 600 ms. | |
+| 400,000, for 110 s | about 350,000, and then 250,000 to 300,000 | Fourteen of fifteen were full, at 220 to 280 µs a payment, and ran 10 to 15 s late. | 2.2 cores each, or 200 µs a payment |
+
+- **A payment that travels alone costs ten times one in a batch.** Of a validator's time, 45% was HTTP, 20% collecting garbage, 11% the scheduler and only 13% its workers.
+- There were two elections before `two-sites`, and no eviction. With 2,700 providers, the code of 8424c3df had settled under a tenth of its load.
+- An audit that began under this load and met `two-sites` took 129 s, and balanced. We gave the machines back before the closing one had ended, so the figures lack one generator's record.
+- Writing the coins now took 6 to 21 s, and a cold start under 35 s. The status took 2.4 to 2.6 s.
+
+## The fourth question
+
+Since then the transport bounds its bytes on a full link, a new leader starts with the load that it expects, and pre-votes are held within the silence. Does the brief's size now keep its terms under an overload, and two seconds through `robbed-two-sites`, with 800 million coins?
