@@ -72,3 +72,26 @@ The hosts took 28 of the servers' 320 cores. No answer was wrong. **The generato
 ## The fourth question
 
 Since then the transport bounds its bytes on a full link, a new leader starts with the load that it expects, and pre-votes are held within the silence. Does the brief's size now keep its terms under an overload, and two seconds through `robbed-two-sites`, with 800 million coins?
+
+### Fifteen machines: f58f2538
+
+These had 800 million coins and 1,500-byte packets. The hosts took 18 and 19 of the servers' 120 cores, and at every moment about half of some machine. Each figure is one run. No answer was wrong, and the audits balanced, in 12 and 15 s.
+
+| at 170,000 a second | f58f2538 | 834d953a |
+|---|---|---|
+| `payday`: the step from idle | 0.51 s at most | 1.7 s |
+| no fault, for the first 14 s | p50 about 175 ms; each second's p99 220 to 440 | about 290; 400 to 550 |
+| `robbed-two-sites` | **1.48 s** | 2.49 s |
+| the sites' return | 0.76 s. Only one group had gone back to a nearer site after 48 s, so the p50 stayed at 255 ms. | 2.0 s |
+| `phones`, 50 providers | all settled: p50 277 ms, p99 973, and three hand-overs from slow machines. A sale took 595 ms. Server CPU was 130 µs. | collapsed |
+| `phones` through `two-sites` | 1.61 s | |
+| `overload` for 20 s | 330,000 to 420,000 a second for 7 s. **Then almost none for 14 s, through 28 elections.** | 19 elections |
+
+**The overload now collapses further than before.** The leading machines reached their tunnels' limit of 1 Gbit/s, and after 7 s one's output dipped for a second, which ended three terms.
+At each announcement the validators then sent their whole backlog to the candidate, and old leaders relayed it. Candidates took three cores to read it, and every machine sent 200 to 600 Mbit/s while nothing settled.
+That filled the new leader's link, so it was blamed or not heard, and the next one got the backlog again. Some terms lasted 0.3 s.
+
+## The fifth question
+
+Forty machines held two fifths of the rate. Do a hundred hold a million a second of `phones` among 8 billion coins for ten minutes, with audits, `robbed-some` and two sites lost for two minutes? And what gives way above that?
+The run has 200 providers and not 10,000, since those would need some fifty generators.
