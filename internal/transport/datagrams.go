@@ -22,8 +22,9 @@ import (
 const (
 	// maxSparePieceBytes is the largest piece in a block. One that is returned then fits in the window of a stripe that has never been used.
 	maxSparePieceBytes = 12 << 10
-	// A path whose packets hold over hugePacketBytes keeps to TCP. Few frames lose a packet there, and datagrams would take ten times as many.
-	hugePacketBytes = 16 << 10
+	// A path whose packets hold over hugePacketBytes keeps to TCP. Few frames lose a packet there, and datagrams would take several times as many,
+	// which a host with many callers cannot spare.
+	hugePacketBytes = 2 * datagram.MaxPacketBytes
 )
 
 func secretOf(c *conn) (secret datagram.Secret, err error) {
