@@ -95,3 +95,29 @@ That filled the new leader's link, so it was blamed or not heard, and the next o
 
 Forty machines held two fifths of the rate. Do a hundred hold a million a second of `phones` among 8 billion coins for ten minutes, with audits, `robbed-some` and two sites lost for two minutes? And what gives way above that?
 The run has 200 providers and not 10,000, since those would need some fifty generators.
+
+### A hundred machines: 96cde316
+
+A hundred servers and thirty generators had eight cores each, with IFMA, and packets of 9,000 bytes. There were 8 billion coins, in 16 shards, and ten coordinators. Each site's last four hosts ran the coordinators and four checkers.
+**The hosts took 128 of the servers' 800 cores, and up to 191.** That is twice the share that they took from forty. No answer was wrong in any run, but **no audit finished, and no run held.**
+
+| run, at a million a second | validators a site | what happened |
+|---|---|---|
+| `phones`, 200 providers | 16 | Most settled for a minute, with a p50 of 0.5 to 1.7 s. Then one coordinator was evicted again and again, and we stopped the run at 100 s. |
+| `phones`, one provider, for 30 s | 16 | The same, so the providers were not the cause. |
+| `phones` without look-ups | 16 | Spoilt: some generators found too few coins left. |
+| `retail`, from idle | 6 | One coordinator went round all the sites by evictions, and the backlog took 38 s to clear. |
+| the next 22 s, with UDP blocked from 44 s | 6 | All settled. The p50 was about 305 ms, and most seconds' p99 550 to 720. |
+| then an audit, for 50 s | 6 | All settled, with a p50 of about 350 ms, but with waits of up to 4 s. Up to eight replicas fell behind. |
+| then `robbed-some` and `two-sites`, beside that audit | 6 | **It collapsed:** 865,000 and then 596,000 settled a second, through 47 elections. The audit's views were dropped. |
+
+- **Datagrams took several times the packets.** They hold 1,448 bytes whatever the path carries. A coordinator's host received 34,000 to 39,000 a second, and about 9,000 packets once UDP was blocked, though at an unknown lower load.
+  Nearly every machine's tunnel took 0.6 to 0.8 of the one core that it can use. Paths with jumbo packets now keep to TCP.
+- **Six validators a site was a wrong guess.** It was to spare the coordinators' callers. But ten shards then had no validator on their host, so the audit crossed the tunnels, at up to 400 Mbit/s from a follower, and was too slow to finish.
+- **A shard's loop is half full before any trouble.** A follower took 0.53 cores for 62,000 payments a second, and 0.8 to 1.1 during the audit. Two thirds of that is its one loop, and most is misses in a table of 19 GB. A host that takes half of the machine then fills the loop, beside five idle cores.
+  A coordinator's leader took about 1.2 cores for 100,000 a second.
+- **Each new leader was removed before it had cleared its backlog,** as under the overload above.
+
+## The sixth question
+
+Validators now send a new leader a bounded backlog. Does an election amid an overload still bring down the brief's size? And with that and TCP, does `init`'s own layout hold a million a second of `retail` through `robbed-some` and `two-sites`, when no audit runs?
