@@ -26,8 +26,11 @@ func TestAClientDoesNotGoBackToAnOlderList(t *testing.T) {
 			t.Fatal("the client has stopped asking for the list")
 		}
 	}
-	if asksThief(t, c, sites[0]) {
-		t.Error("the client asks the thief again")
+	for range 70 { // over two more rounds, since other calls ask for the list too
+		if asksThief(t, c, sites[0]) {
+			t.Fatal("the client asks the thief again")
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 
