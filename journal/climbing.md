@@ -121,3 +121,66 @@ A hundred servers and thirty generators had eight cores each, with IFMA, and pac
 ## The sixth question
 
 Validators now send a new leader a bounded backlog. Does an election amid an overload still bring down the brief's size? And with that and TCP, does `init`'s own layout hold a million a second of `retail` through `robbed-some` and `two-sites`, when no audit runs?
+
+On fifteen machines it is a partial cure (bug 6900). With the leading machine stopped for a second amid 25 s of overload, the dip lasted 4 s, there were 9 elections, and 217,000 settled a second. `robbed-two-sites` then cost 1.67 s.
+
+### A hundred machines again
+
+This was 96cde316 with the bounded backlog, jumbo packets on TCP, the second readers' fixes, and a longer tenure for new leaders (bug 6950). We did not time those apart, and the machines were new ones.
+It had `init`'s own layout, with sixteen validators a site, and twenty generators. The workload was `retail` from one provider, for 190 s. The hosts took 79 of the servers' 800 cores, and up to 133.
+
+**All 190 million payments settled, at a million a second, and the audit of 8 billion coins balanced.** No answer was wrong. It is one run, and it misses the bounds on waits: the p50 was 320 ms, the p99 1,587, and 0.6% took over 2 s.
+
+| seconds | what happened | waits | over 2 s | elections |
+|---|---|---|---|---|
+| 0 to 17 | the step from idle | **6.4 s** at most | about 826,000 | |
+| 17 to 55 | no fault | p50 275 to 325 ms; most seconds' p99 380 to 450, and up to 900 when a leader changed | 0 | 10, with the row above |
+| 55 to 85 | `robbed-some` | **2.77 s** at most | 282 | 15 |
+| 100 to 135 | `two-sites`. New coordinators confirmed after 0.69 to 0.92 s. | **2.9 s** at the loss, and 3.04 s nine seconds later, at a slow coordinator | 375,000, with the row below | 18, with the row below |
+| 135 to 190 | the sites returned, and were whole after 40 s | **3.1 s** at most | | |
+
+The slowest generator ran up to 4.7 s late, and the p99 of all lateness was 2.6 ms. We did not separate its share of the longest waits. The closing audit took 76 s, where the aim is 60.
+
+#### Where the time goes
+
+The typical payment took 320 ms, where the limit is 88: the mean round trip to the coordinator's leader, and one to its nearest majority. Spread leaders add a trip to the shard's leader, and one for the second site's word, of about 45 ms each.
+Server CPU was 107 µs a payment, where the limit is 8.5: shards 56, with two sites' loading, validators 26, coordinators 19 and checkers 7. At the brief's size on such machines it was 78 to 91.
+
+| stage, in ms | mean | typical | slowest 1% | mean of the median node | 90% | last |
+|---|---|---|---|---|---|---|
+| validator: queue | 2.5 | 0.5 | 46.6 | 2.2 | 3.4 | 4.2 (validator-6-c) |
+| validator: verify | 34.2 | 37.1 | 52.9 | 34.4 | 35.6 | 38.0 (validator-12-e) |
+| validator: stamp | 11.4 | 8.8 | 57.1 | 11.2 | 14.8 | 21.0 (validator-12-e) |
+| validator: settle | 273.1 | 242.2 | 1137.7 | 275.8 | 294.8 | 300.4 (validator-12-a) |
+| coordinator: start | 26.3 | 18.2 | 226.4 | 25.3 | 33.5 | 62.4 (coordinator-2-a) |
+| coordinator: votes | 146.0 | 140.4 | 357.2 | 149.2 | 160.8 | 162.1 (shard-3) |
+| coordinator: quorum | 65.7 | 62.5 | 147.9 | 68.4 | 78.4 | 110.2 (coordinator-2-a) |
+| coordinator: witness | 20.1 | 19.3 | 59.3 | 21.0 | 22.2 | 45.3 (coordinator-2-a) |
+| coordinator: apply | 2.0 | 1.3 | 13.6 | 1.9 | 2.4 | 3.0 (coordinator-3-b) |
+| coordinator: disk | 1.2 | 0.6 | 12.8 | 0.8 | 1.9 | 3.0 (coordinator-3-b) |
+| shard: quorum | 71.7 | 65.2 | 198.9 | 72.4 | 88.0 | 108.2 (shard-14-d) |
+| shard: witness | 1.9 | 0.6 | 8.6 | 0.4 | 1.0 | 31.1 (shard-7-d) |
+| shard: apply | 5.9 | 5.1 | 24.9 | 5.5 | 8.0 | 10.2 (shard-5-e) |
+| shard: disk | 0.9 | 0.6 | 10.0 | 0.7 | 1.8 | 3.1 (shard-5-e) |
+| the rest: generator, client, and the second site's word | 50.8 | | | | | |
+
+| of a machine | median | 90% | last |
+|---|---|---|---|
+| computing, % | 9.5 | 13.8 | 20.0 (d17) |
+| in the kernel, mostly sending, % | 11.3 | 14.5 | 20.6 (d17) |
+| waiting for the disk, % | 0.6 | 0.9 | 2.4 (b3) |
+| taken by its host, % | 7.9 | 22.3 | 34.3 (d3) |
+| idle, waiting for messages, % | 68.9 | 79.0 | 83.8 (b10) |
+| its worst node's loop was held up, % | 0.6 | 2.1 | 5.0 (d3) |
+| sent, Mbit/s | 117.0 | 215.3 | 337.1 (d17) |
+
+The median machine was idle for 69% of the run. The last nodes were on machines whose hosts took most, or led while a backlog cleared.
+
+## What stands in the way
+
+1. **One loop for each replica, on a machine that may lose half its time.** A shard's and a coordinator's loops are each about half full at this rate, so a robbed one falls behind while most cores are idle. More groups would halve that, and add callers and leaders. Neither that nor more threads has been tried.
+2. **Every change of leader is a slow second for all,** since a payment touches about four of sixteen shards. There were 43 in 190 s, so a p99 of 400 ms needs hand-overs that cost far less than today's 200 to 300 ms.
+3. **The step from idle** to the whole rate takes three seconds to carry it, and its backlog 17.
+4. **An audit under load** adds a third to a half of a core to each loop that it reads. It has not run beside this load in `init`'s layout.
+5. **`phones` and 10,000 providers** have not held at this size. `phones` was tried only before the cures above, and 10,000 providers would need about seventy generators.
+6. **An overload still ends terms** on links that drop packets without a queue, and old payments starve in it.

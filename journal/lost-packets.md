@@ -56,7 +56,7 @@ A percentage is the share carried by a design that fell behind.
 - **It begins with a poll,** and only from level 3. An earlier release, a firewall or a small receive buffer leaves that unanswered, and the link stays on TCP.
 - **It yields** to a queue of 25 ms that lasts 150 ms, to losses of over 2.5%, and to silence. It then sends only polls, of 38 bytes, ten a second at most.
 - **A block that parity cannot mend** is sent once more, and then by TCP. A lost last block is found by a poll. TCP's own timer was already at 40 ms over the round trip, and the 2 kB rows show what that leaves.
-- **Heartbeats stay on TCP,** whose repeats serve them well. So does a path with packets of over 16 kB, where datagrams would take many times as many.
+- **Heartbeats stay on TCP,** whose repeats serve them well. So does a path with jumbo packets, where datagrams would take several times as many. That bound was 16 kB until [a hundred machines](climbing.md) ran with 9,000 bytes.
 
 ## The whole cluster
 
