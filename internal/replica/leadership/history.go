@@ -16,6 +16,7 @@ type history struct {
 	lastLeader   leaderTerm // the last term known to have had a leader
 	patience     patience
 	backlog      backlog
+	tenure       tenure
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
 	unfitUntil   [protocol.Sites]time.Duration // a site has handed over to a fitter one, which is remembered until then
 	// owesSample says that we have failed as the leader, and no [peers.Sample] of ours has arrived since. Time alone mends nothing,
@@ -43,6 +44,7 @@ func (s *history) settle(late bool) {
 	s.patience.sample(v, late)
 	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
 	s.backlog.sample(v.Now, float64(s.leaderThroughput()), v.Now-s.patience.changedAt < timing.Settle)
+	s.tenure.sample(v.Now < s.backlog.until || s.leaderBacklog() > timing.Repeat, s.patience.changes == 0 && v.Now >= s.backlog.longUntil)
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
 		s.handBacks = 0
 	}
@@ -70,6 +72,14 @@ func (s *history) leaderThroughput() int {
 		return v.Peers[s.lastLeader.leader].Throughput
 	}
 	return s.view.Own.Throughput
+}
+
+// leaderBacklog returns how long messages wait for the leader to read them.
+func (s *history) leaderBacklog() time.Duration {
+	if v := s.view; !v.Own.Leads {
+		return v.Peers[s.lastLeader.leader].Backlog
+	}
+	return s.view.Load.Backlog
 }
 
 // leaderPause returns the pause that our leader has announced.

@@ -38,7 +38,7 @@ func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 // It is a power of two, so every site is still named, and groups that differ in it meet whenever the slower one moves.
 func (s *leader) turnsAtOneSite() uint64 {
 	turns := uint64(1 + count(s.view.Now-s.patience.firstChangedAt >= fruitlessTime))
-	for time.Duration(turns)*meetingTime <= keptFor(s.slack.disks) {
+	for time.Duration(turns)*meetingTime <= max(keptFor(s.slack.disks), s.tenure.length()) {
 		turns *= 2
 	}
 	return turns

@@ -65,7 +65,7 @@ func (s *verdict) othersLed(within time.Duration) bool {
 // follower still gets three. One that nobody hears gets none, since its election is open. We complain only while we could help to replace it.
 func (s *verdict) complain() {
 	v, last := s.view, &s.lastLeader
-	late := last.term == v.Own.Term && v.Leader != 0 && s.debts.isLate(last.leader) && !s.gaining() && (s.hasLeader(leaseTimeout) || s.othersLed(leaseTimeout))
+	late := last.term == v.Own.Term && v.Leader != 0 && !s.inTenure() && s.debts.isLate(last.leader) && !s.gaining() && (s.hasLeader(leaseTimeout) || s.othersLed(leaseTimeout))
 	switch {
 	case v.Own.Voter && !v.Own.Recovering && (late || v.Now-s.unledAt > timing.Failover+s.slack.agreed):
 		s.complaint, s.complainUntil = v.Own.Term, v.Now+electionTimeout
