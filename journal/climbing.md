@@ -176,6 +176,11 @@ Server CPU was 107 µs a payment, where the limit is 8.5: shards 56, with two si
 
 The median machine was idle for 69% of the run. The last nodes were on machines whose hosts took most, or led while a backlog cleared.
 
+## On one quiet machine
+
+c592c7cf and 1952eb96 took turns, three times each, with `payday` at 170,000 a second. [The performance page](../docs/performance.md#results) has the runs. The p50 was about 179 ms against 245 to 285, and the p99 about 267 against 490 to 534, where the aims are 140 and 220.
+Server CPU was 0.75, 0.78 and 0.83 times the release's. `two-sites` cost 1.23, **1.88** and 1.27 s, against about 1.4, where the aim is 0.9. The host took nothing from the slow run. [An earlier run](testifying-early.md) had 1.9 s too, and neither is traced.
+
 ## What stands in the way
 
 1. **One loop for each replica, on a machine that may lose half its time.** A shard's and a coordinator's loops are each about half full at this rate, so a robbed one falls behind while most cores are idle. More groups would halve that, and add callers and leaders. Neither that nor more threads has been tried.
