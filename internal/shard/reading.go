@@ -96,6 +96,11 @@ func (rs *readings) namingOf(name lookupName) naming {
 	return n
 }
 
+// awaitsName reports whether a reading is to back a look-up that no entry has named yet.
+func (rs *readings) awaitsName(q *reading) bool {
+	return q.Way == protocol.Backing && rs.namingOf(q.name()).term == 0
+}
+
 // drop removes the readings for which ends is true.
 func (rs *readings) drop(ends func(*reading) bool) {
 	rs.waiting = slices.DeleteFunc(rs.waiting, func(q *reading) bool {
@@ -134,6 +139,9 @@ func (rs *readings) expire(now time.Duration) {
 func (s *Shard) receiveReading(now time.Duration, from protocol.Node, m *protocol.Lookup) {
 	rs, q := &s.readings, &reading{Lookup: *m, from: from, deadline: now + lookupTimeout}
 	rs.drop(func(old *reading) bool { return old.name() == q.name() && old.Way == q.Way })
+	if rs.hashes >= s.Limits.LookupHashes && !rs.awaitsName(q) {
+		rs.drop(rs.awaitsName) // the leader may never have had those, so they must not keep out one that can be answered
+	}
 	if rs.hashes >= s.Limits.LookupHashes {
 		return
 	}

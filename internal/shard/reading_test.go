@@ -69,3 +69,16 @@ func TestAFlippedNameGetsNoWordFromADeposedLeader(t *testing.T) {
 		})
 	}
 }
+
+// A validator that hears nobody asks every replica to back a look-up that no leader ever names.
+func TestALookUpThatIsNeverNamedKeepsNoOtherOut(t *testing.T) {
+	p := newPair(t)
+	p.leader.SetLevel(release.Columns)
+	p.leader.Limits.LookupHashes = 1
+	deaf, sound := protocol.Node{Role: protocol.Validator, Site: 2}, protocol.Node{Role: protocol.Validator}
+	p.take(deaf, &protocol.Lookup{ID: 1, Hashes: []protocol.Hash{unspentCoin}, Way: protocol.Backing})
+	p.take(sound, &protocol.Lookup{ID: 2, Hashes: []protocol.Hash{unspentCoin}, Way: protocol.Named})
+	if len(p.step(p.leader).Propose) != 1 {
+		t.Error("the leader did not name the second look-up")
+	}
+}
