@@ -382,3 +382,8 @@ Two jobs failed. A seed found [bug 3100](bugs/3100-a-cut-off-replica-excuses-a-f
 2027-01-10. Work that was started from another shell did not yield to CI, even in the idle class, because the kernel shares its time by session ([5600](bugs/README.md)). At a load of 200 to 400, seven tests of real processes ran out of time.
 Trimming Go's build cache by age also broke a build, since Go renews a file's time only once an hour. And the seeds that are remembered for planted bugs go stale with any change to the simulator's draws: their search had not ended after 28 minutes on that machine, and took 9,260 core-seconds later.
 `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` passed its two minutes in two runs of CI, each time beside other work. Run by itself, it took 42 s with the race detector and 25 without. We infer that it was starved, but once it was waiting for a range to move, and a hang is not excluded.
+
+## A planted bug that slipped through
+
+`client-takes-an-older-list` was missed twice running after the client's changes for many providers. Its test waited for two more calls of `Info`, and looked for the thief once. We infer that one round now makes both calls, so that it looked too soon.
+It now keeps looking for two further rounds, and catches the bug. Nothing else in it changed.

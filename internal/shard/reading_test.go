@@ -74,9 +74,10 @@ func TestAFlippedNameGetsNoWordFromADeposedLeader(t *testing.T) {
 func TestALookUpThatIsNeverNamedKeepsNoOtherOut(t *testing.T) {
 	p := newPair(t)
 	p.leader.SetLevel(release.Columns)
-	p.leader.Limits.LookupHashes = 1
 	deaf, sound := protocol.Node{Role: protocol.Validator, Site: 2}, protocol.Node{Role: protocol.Validator}
-	p.take(deaf, &protocol.Lookup{ID: 1, Hashes: []protocol.Hash{unspentCoin}, Way: protocol.Backing})
+	for id := range uint64(p.leader.Limits.LookupHashes/protocol.MaxHashes + 1) {
+		p.take(deaf, &protocol.Lookup{ID: id, Hashes: make([]protocol.Hash, protocol.MaxHashes), Way: protocol.Backing})
+	}
 	p.take(sound, &protocol.Lookup{ID: 2, Hashes: []protocol.Hash{unspentCoin}, Way: protocol.Named})
 	if len(p.step(p.leader).Propose) != 1 {
 		t.Error("the leader did not name the second look-up")

@@ -4,6 +4,8 @@ package sim
 
 import (
 	"testing"
+
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // Any change to the code changes what a seed does, so these seeds are now worth no more than any
@@ -58,4 +60,9 @@ func TestCopiesOfLookUpsDoNotSwampABusyShard(t *testing.T) {
 // Bug 2063.
 func TestTheOperatorVouchesBesideAReplicaThatCannotReadItsPromises(t *testing.T) {
 	requirePass(t, Run(3593953575, Options{}))
+}
+
+// Bug 6951.
+func TestADeafValidatorsLookUpsKeepNoOthersOut(t *testing.T) {
+	requirePass(t, Run(1187517307, Options{Level: release.Columns}))
 }
