@@ -176,6 +176,11 @@ Server CPU was 107 µs a payment, where the limit is 8.5: shards 56, with two si
 
 The median machine was idle for 69% of the run. The last nodes were on machines whose hosts took most, or led while a backlog cleared.
 
+## The seventh question
+
+Two things at the large size are unknown, and forty machines showed neither trouble. Do `phones` and an audit under load hold in `init`'s layout, now that three causes are mended?
+And do twenty coordinators, whose loops are half as full as ten's, shorten the step from idle and the faults? One short run of each decides what the last long run uses.
+
 ## On one quiet machine
 
 c592c7cf and 1952eb96 took turns, three times each, with `payday` at 170,000 a second. [The performance page](../docs/performance.md#results) has the runs. The p50 was about 179 ms against 245 to 285, and the p99 about 267 against 490 to 534, where the aims are 140 and 220.
