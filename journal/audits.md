@@ -56,3 +56,8 @@ other work kept at a load of 40 to 160. Every audit balanced.
 The waits were worse in two runs. All five sites shared that starved machine, where an audit now takes its processor
 time three times as fast, so these runs cannot say whether payments suffer on separate machines. There, each replica is
 read more slowly than before. If they do suffer, lower `viewBytesPerSecond`: the time of an audit is in inverse proportion.
+
+## How long a caller waits
+
+A caller waits for the audit that is under way, and for the next, which all waiting callers share. An audit that keeps others waiting is cut short after ten seconds, and its callers join the next.
+So that a long audit finishes too, a caller whose own site's last audit was long waits for twice what that took. After "try again", `kestrel audit` and the Go client try the other sites.

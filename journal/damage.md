@@ -134,3 +134,29 @@ behind. Its machine is not told to lead, and it hands over as soon as a follower
   confirmed checkpoint, and two sound sites then copied the unconfirmed one. A request now waits unless fewer than two peers can do without it, or for 30 s.
 - We did not let a checkpoint wait if the present one was unconfirmed too. Where checkpoints come faster than a comparison takes, none was ever confirmed again.
 - We had a replica ask for a comparison whenever a checkpoint was waiting. A replica that is catching up then made an idle group log entries for nothing.
+
+## The rules in full
+
+[The guarantees](../docs/guarantees.md#damage-to-a-disk) give what follows from these for an operator.
+
+A replica keeps a log, a *checkpoint* of its state, and a small *manifest* that names the checkpoint. It does not remove or overwrite what may be the last good copy of anything.
+
+| what a replica cannot read | what it does | what it needs |
+|---|---|---|
+| a file of its checkpoint | It fetches that file, or else a peer's whole checkpoint. | One peer must have the file, or a good checkpoint from which the replica's own log follows on. |
+| committed entries in its log | It saves a checkpoint from memory. After a restart, it fetches a peer's instead, or else the entries themselves. | After a restart, one peer must have applied those entries, or some log must have each. |
+| one of the manifest's two copies | It writes both again. | Nothing. |
+| what it has promised: both copies of the manifest, the last record of its log, or entries that it does not know to be committed | It takes no part in the group, and keeps trying to read them. Once the group can do without it, it starts afresh. | The error must go away, or three other replicas must be voting under a leader, each with a complete checkpoint that nobody disputes. |
+| anything in an unknown format | It stops, and leaves the data as it is. | The release that wrote the data. |
+
+Only the damage in the fourth row costs a replica its vote. If it is permanent at three sites of one group, the group
+stays stopped, because a confirmed payment may have been saved at just those three.
+
+- A file that the device fails to open counts as unreadable, and so does a file of another replica's log.
+- A running replica reads its checkpoint through in the background, and its manifest and recent log every minute.
+- Within three seconds it writes a manifest again that has been removed. In the same time it stops if the log that it is writing has been removed, or a backup has been copied over it.
+- A file whose inode is corrupt is unreadable too, and its successor gets the suffix `.2`. Repair the file system when you can, and leave the notes that end in `.corrupt` where they are.
+
+A copy shows whether it was made with `cp`, `rsync` or `tar`, in place or not, and even if it lacks only one entry or brings its anchor along. That is because two small files, the *marks*, are renamed at every write,
+and their names hold their own inode numbers and times of birth. The names also say how far the log was synced, so damage to its end is not taken for an interrupted write.
+The loss of one mark does no harm, but if both are removed the next write fails.

@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, what the fix cost, and what a second reader's attack on the fix found.
 Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 were found while mending them. From 800 on they come from the outside tests of 1bac1a95, whose list gives the ids with X and K. Earlier bugs are in [one table](../bugs.md).
-[The known issues](../../docs/known-issues.md) list what is still open, worst first.
+[One page](open.md) lists all that is still open, worst first. [The known issues](../../docs/known-issues.md) give the worst for users.
 
 | | what happens | state |
 |---|---|---|
