@@ -131,11 +131,15 @@ const (
 	Reason_REASON_OVERLOADED Reason = 402
 	// The provider is over its own rate limit. Back off.
 	Reason_REASON_RATE_LIMITED Reason = 403
-	// A group that the payment needs did not answer in time, or this validator cannot reach it.
+	// A group that the payment needs did not answer in time, or this validator cannot reach it. It says so after 0.5 to
+	// 0.9 s without word from a majority, or 3 s without an answer. It also does if the ledger has lost a payment that
+	// it saw confirmed.
 	Reason_REASON_UNAVAILABLE Reason = 404
-	// A shard that the payment touches has no majority.
+	// A shard that the payment touches has no majority. Or too many payments wait, as this one does, for conflicting
+	// ones that are in doubt at such a shard. Other payments are unaffected.
 	Reason_REASON_SHARD_STALLED Reason = 405
-	// The payment would add coins to a shard that is near its memory limit.
+	// The payment would add coins to a shard that is near its memory limit. Payments that merge coins, or turn one into
+	// one, are still taken until they have brought that shard about 440,000 more.
 	Reason_REASON_SHARD_FULL Reason = 406
 	// The operator has removed outcomes this old. The payment may have been
 	// confirmed, and no retry will tell: look up its coins instead.
@@ -416,6 +420,7 @@ type InfoResponse struct {
 	// That validator's own address, as host:port.
 	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
 	// The validators that providers should use now. Ask again every few seconds, and take a list only when three sites give the same.
+	// A validator runs for ten seconds after it has left the list.
 	Validators []*ValidatorAddress `protobuf:"bytes,10,rep,name=validators,proto3" json:"validators,omitempty"`
 	// Of two lists of validators, the one with the higher version is the newer.
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -558,7 +563,28 @@ func (x *InfoResponse) GetExpectedIssuer() string {
 }
 
 // SignedRoll lists the certificates that one version of the cluster's map accepts, of validators and of the map's own replicas.
-// It proves itself, whoever passes it on, but not that it is the newest. docs/protocol.md says how to check one.
+// It proves itself, whoever passes it on, but not that it is the newest.
+//
+// To check one:
+//
+//  1. Take the SHA-256 hash of the 32 bytes of map_digest, followed by text.
+//  2. The statement is the three lines "kestrel map 1", "network HEX" and "hash HEX", each ended by a newline.
+//  3. Believe the roll if three of its signatures of that statement are good. Their certificates must come from the
+//     cluster's authority, and have the organizational unit "map" and different common names. Neither this roll nor
+//     the one that you hold may shut them out.
+//
+// A roll shuts out a certificate whose serial it does not list, unless the certificate's generation is above the
+// roll's version. The generation is the serialNumber in its subject, or 0. A map that is founded again begins at
+// version 1000000001, 2000000001 and so on. The roll of such a version ends with a word like "from:17". Compare a
+// validator's generation with that number instead, or with 0 if the word is missing.
+//
+// Keep the newest roll that any site shows you, and check a saved one again when you start. Do not count the answer
+// of a validator that it shuts out, and do not call that validator again. A roll may be old, so it is no reason to
+// trust one.
+//
+// If you hold neither of two rolls, and the earlier shuts out the signers of the later, one is forged. Disregard the
+// later if most sites' rolls contradict it so. Thieves may have given you your list of validators before you saw the
+// roll. So go on asking for rolls at your first addresses, and give up a list whose givers a roll shuts out.
 type SignedRoll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The map's version in decimal, and then the certificates' serials, with a space before each.
@@ -740,7 +766,46 @@ func (x *ValidatorAddress) GetSerial() string {
 	return ""
 }
 
-// Limits bounds payments and requests.
+// Limits bounds payments and requests. A validator has further limits, which it does not publish.
+//
+// It answers resource_exhausted if a provider has too much open. The first figure below is the most that a provider
+// may have. It is sure only of the second while other callers hold much, or if the validator has under 4 GiB.
+//
+//   - Connections of HTTP/2: 512, or 16. All callers may have one for each 256 KiB of memory, from 2,048 to 32,768.
+//   - Calls: 4,096, or 128. One connection takes 512, and all callers may have 16,384.
+//   - Streams: 256, or 32. All callers may have as many as connections, and at least 4,096.
+//   - Memory: 64 MiB, or 8 MiB. That counts open calls, unread answers, and twice the largest message of each open
+//     stream. All callers may have an eighth of the validator's memory, from 512 MiB to 1 GiB.
+//   - Questions about payments that have expired: 32,768, or 4,096. A call of Outcomes that does not fit gets
+//     REASON_OVERLOADED for every item.
+//
+// A connection's window is 64 KiB, and 1 MiB while it uses most of that in a second. At most 2,048 connections have
+// the larger one. Once a validator refuses over 2,000 calls of Submit a second for each of its cores, the connection
+// of each refused call is not read for up to two seconds.
+//
+// docs/protocol.md has the prices of payments and questions. Traffic is paid from a second balance of the same rate.
+// That rate is at least 64, and for a provider with no limit it is 12,000 for each of the validator's cores. Once
+// this balance is over a second in debt, new connections are refused.
+//
+//   - A connection costs 12, and 1 for each 4,096 bytes that you send, and 1/16 for each write that the validator
+//     makes.
+//   - A call costs 1/2, or 1 if it is Info.
+//   - A message in a stream costs 1/16, and 1/256 for each payment in it.
+//
+// A restart does not renew the daily allowance of extra outputs, and a merge earns nothing back. A mint does not
+// count, nor does a payment that is rejected or refused. A payment that is sent to several validators counts at one,
+// unless its answer is late or it meets a conflict. A payment gets REASON_RATE_LIMITED in these cases:
+//
+//   - It would take more than half of what is left.
+//   - It would take any of the part that is kept for payments that move more money. That is 1/64 of the allowance for
+//     each doubling between the payment's value and 2^32 units.
+//   - It would leave less than a third of what its payer, the owner of its largest input, has used in about the last
+//     day.
+//
+// If you share an address with someone who may flood the port, offer your ticket as one more application protocol
+// (ALPN), in the first packet of the TLS handshake. Take the SHA-256 of "kestrel-ticket-" followed by your
+// certificate's serial, in lower-case hexadecimal without leading zeros. The ticket is that same prefix, and then the
+// hash's first 16 bytes in hexadecimal.
 type Limits struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	MaxInputs       uint32                 `protobuf:"varint,1,opt,name=max_inputs,json=maxInputs,proto3" json:"max_inputs,omitempty"`
@@ -1109,14 +1174,20 @@ type SubmitStreamRequest struct {
 	// They are numbered and answered like payments, and a message has only one sort. An answer is as from Outcomes, but
 	// "undecided" comes only after half a second. Send none until a response has had takes_refs.
 	Refs []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
-	// Optional. For each payment in turn, one byte that counts its hints, and then 64 bytes for each: see "Signatures" in docs/protocol.md.
+	// Optional. For each payment in turn, one byte that counts its hints, and then 64 bytes for each signature.
+	// For Ed25519 those are the x of the key and of R, little-endian. For P-256 they are the y of the key and of the
+	// point whose x is r, as verifying finds it, big-endian. A payment's P-256 hints follow its others. Releases up to
+	// 1952eb96 refuse this field in JSON.
 	// They make the payments cheaper to check. No answer depends on them, whatever they hold.
 	Hints []byte `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
 	// Asks for few heartbeats, until a message comes without this. On a quiet stream, a message
 	// without this, or with no payments or refs, gets a response at once.
+	// It suits a caller that sends under about 40 payments a second. Set it only once a response has had takes_quiet.
+	// Your few validators may all have been revoked, so ask one other for its roll every three seconds.
 	Quiet bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// Looks up coins, for less than a call of Coins costs. They are packed as in CoinsRequest. They take no numbers, and
 	// the message must have no payments or refs. Send none until a response has had takes_coins.
+	// Such a message leaves quiet as it was, and no heartbeat is owed for it. A malformed coin ends the stream.
 	Coins []byte `protobuf:"bytes,10,opt,name=coins,proto3" json:"coins,omitempty"`
 	// Any number, which comes back with the coins' states.
 	LookUp        uint64 `protobuf:"varint,11,opt,name=look_up,json=lookUp,proto3" json:"look_up,omitempty"`
@@ -1275,7 +1346,7 @@ type SubmitStreamResponse struct {
 	// A hint, or 0: in how many microseconds the validator closes its next batch. A caller that gathers
 	// payments shortens their wait by sending them just before then.
 	BatchClosesInUs uint32 `protobuf:"varint,4,opt,name=batch_closes_in_us,json=batchClosesInUs,proto3" json:"batch_closes_in_us,omitempty"`
-	// The validator takes refs.
+	// The validator takes refs, which needs level 2.
 	TakesRefs bool `protobuf:"varint,5,opt,name=takes_refs,json=takesRefs,proto3" json:"takes_refs,omitempty"`
 	// While the cluster is short of room: how many payments, not counting refs, the stream may have carried in all.
 	// Keep further ones until a later response allows them, or they may be refused. 0 is no bound.
@@ -1284,7 +1355,8 @@ type SubmitStreamResponse struct {
 	TakesQuiet bool `protobuf:"varint,7,opt,name=takes_quiet,json=takesQuiet,proto3" json:"takes_quiet,omitempty"`
 	// The next response may take 250 ms while anything is unanswered, and otherwise 5 s.
 	Quiet bool `protobuf:"varint,8,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// As in InfoResponse, or 0 if Info has more to say. A quiet stream gets a response as soon as it changes. Until it does, nobody need call Info.
+	// As in InfoResponse, or 0 if Info has more to say. A quiet stream gets a response as soon as it changes.
+	// While no site's is 0 or above that of your list of validators, a call of Info each minute is enough.
 	MapVersion uint64 `protobuf:"varint,9,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// As in InfoResponse.
 	ServerTime int64 `protobuf:"varint,10,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
@@ -1524,7 +1596,7 @@ type OutcomesResponse struct {
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// In place of outcomes, if the references were packed.
 	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
-	// The validator takes packed_refs and packed_coins.
+	// The validator takes packed_refs and packed_coins. One that has gone back to an earlier release answers neither, so count the answers.
 	TakesPacked   bool `protobuf:"varint,3,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1643,7 +1715,7 @@ type Coin struct {
 	// The owner's address.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Value uint64 `protobuf:"varint,5,opt,name=value,proto3" json:"value,omitempty"`
-	// Says that the value of 0 is meant.
+	// Says that the value of 0 is meant. Without this, only the first issuer's coins may have it.
 	Authority     bool `protobuf:"varint,6,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// The limits on one caller at one validator, from docs/protocol.md and docs/guarantees.md.
+// The limits on one caller at one validator, from docs/protocol.md and the comment on Limits in provider.proto.
 const (
 	streamLimit     = 256
 	largeMessage    = 1_000_000

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// A damage is a row of the table in docs/guarantees.md, with the number of sites at which it must be survived.
+// A damage is a row of the table in journal/damage.md, with the number of sites at which it must be survived.
 // The function spoil changes the data directory of a replica that is down, and counts the files that it changed.
 type damage struct {
 	name  string

@@ -71,3 +71,10 @@ By reading, it also found that a refill never asked the old database, and that a
 - No record is ever removed. One that is older than the snapshot serves only to show that an old file belongs to this history, for which its id would do.
 - The snapshot is read back once, and not again until it is needed.
 - Each append changes one row. A long transaction in the same database, such as a dump, keeps that row's old versions, which may slow appends. We did not measure that.
+
+## What a bank may meet
+
+- The database has three tables, whose names begin with `kestrel_`, and several wallets can share them. It keeps every record, and one snapshot, which the writer replaces once the later records have outgrown it.
+- After a take-over, the first sales can take three seconds more. After a new primary can commit, calls go on in about a second.
+- A copy of a wallet file that nothing has open can start a standby, in place of `restore --database`. Earlier releases call such a file damaged.
+- A file that has more than its database refuses to use it, and stops every other instance from doing so. If no such file is left, or an older one takes over first, the store loses its next turn, and is stale before it pays or sells anything.

@@ -97,3 +97,11 @@ A p99 of a second at 10,000 needs about 550 µs.
 - Serve HTTP/2 without five hand-overs between goroutines for each call, or let one call carry many payments.
 - Let a payment spend the change of one that is under way. An owner with one coin now pays in turn, so three payments together take three times as long.
 - Check the files in short transactions. The hourly `Verify` holds one, and bbolt reuses no page meanwhile. Under a steady high load the store would grow by all that is written in that time. No run was long enough to meet it.
+
+## How to repeat the runs
+
+```sh
+go test -v -timeout 1h ./internal/lab/wallets -run '^$' -bench Service -rate 10000 -service-cpus 0-7
+```
+
+That times payrolls, single payments, the loss of two sites, opening a million owners and a statement, and gives the files' growth. `kestrel-lab bank` measures sales and payrolls between two banks.

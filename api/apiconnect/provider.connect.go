@@ -72,16 +72,48 @@ type ProviderServiceClient interface {
 	// The server sends a response as soon as the stream opens, and then at least
 	// every 100 ms, empty if need be. So silence means a lost site or link, and
 	// never a validator that is only waiting. A caller may ask for fewer; see quiet.
+	//
+	// To get a second site's word, send it each payment's ref as you send the payment to the first. A copy would double
+	// the signatures to check. If the second says "undecided", ask again once the first has answered. If they still
+	// differ, or the first says "invalid", send the payment itself to a second site. A ref names no network, so use one
+	// only for a payment of this network.
+	//
+	// These rules keep waits under two seconds. The Go package internal/provider/sender has the exact thresholds.
+	//
+	//   - Gather payments for 5 to 20 ms, and send each batch to the nearest site.
+	//   - Keep streams open to the other sites. A site can vanish without a reset, so after 350 ms with no response,
+	//     send everything that is in flight there to the others.
+	//   - Use several connections to a distant site, because one collapses above about 2 MB/s while packets are lost.
+	//     Leave a connection whose "received" stands still while its validator reads another.
+	//   - Do not fill your own link, or every site will look slow. Keep the bytes that no validator has received below
+	//     what was lately received in a round trip plus 250 ms. Queue the rest, oldest first.
+	//   - Bound your questions too. Give them the room that payments leave, or a quarter of the link if that is more.
+	//   - Do not resend payments just because they are late. During an election every validator waits for the same
+	//     leader.
+	//   - Probe instead. Once a payment has waited 250 ms, send one that has just been confirmed to every validator,
+	//     ten times a second. Leave a validator that answers 100 ms behind the median, and resend its late payments. Do
+	//     not go by the best, or all providers will crowd onto one validator.
+	//   - After REASON_UNAVAILABLE, send the payment elsewhere at once. Go back to a validator only when probes settle
+	//     there, and four seconds have passed without trouble.
+	//   - After any other "try again", wait about 30 ms at first and longer later, with jitter: up to 250 ms in a
+	//     payment's first two seconds, and 500 ms after that. Send a payment that was refused for load in the place of
+	//     a new one, so that your rate does not rise.
+	//   - After trouble of under two seconds, send the backlog as soon as answers flow. In lasting trouble, allow one
+	//     retry for every four final answers. Give most to the oldest payments.
+	//
+	// A stream is ended if it has 262,144 unread answers, or if its responses go unread for 15 seconds.
 	SubmitStream(context.Context) *connect.BidiStreamForClient[api.SubmitStreamRequest, api.SubmitStreamResponse]
-	// Outcomes says what became of some payments, and changes nothing.
+	// Outcomes says what became of some payments, and changes nothing. It waits while a payment's votes are
+	// outstanding, and never says "undecided" of one that any site had confirmed before the call began.
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
-	// Coins says which of some coins are unspent. Each look-up is linearizable.
+	// Coins says which of some coins are unspent. Each look-up is linearizable, and waits while a payment holds the coin.
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
 	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
 	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
+	// It fails with "unavailable" if the validator may know only a part. docs/format3.md has the bytes.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
 	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.
@@ -248,16 +280,48 @@ type ProviderServiceHandler interface {
 	// The server sends a response as soon as the stream opens, and then at least
 	// every 100 ms, empty if need be. So silence means a lost site or link, and
 	// never a validator that is only waiting. A caller may ask for fewer; see quiet.
+	//
+	// To get a second site's word, send it each payment's ref as you send the payment to the first. A copy would double
+	// the signatures to check. If the second says "undecided", ask again once the first has answered. If they still
+	// differ, or the first says "invalid", send the payment itself to a second site. A ref names no network, so use one
+	// only for a payment of this network.
+	//
+	// These rules keep waits under two seconds. The Go package internal/provider/sender has the exact thresholds.
+	//
+	//   - Gather payments for 5 to 20 ms, and send each batch to the nearest site.
+	//   - Keep streams open to the other sites. A site can vanish without a reset, so after 350 ms with no response,
+	//     send everything that is in flight there to the others.
+	//   - Use several connections to a distant site, because one collapses above about 2 MB/s while packets are lost.
+	//     Leave a connection whose "received" stands still while its validator reads another.
+	//   - Do not fill your own link, or every site will look slow. Keep the bytes that no validator has received below
+	//     what was lately received in a round trip plus 250 ms. Queue the rest, oldest first.
+	//   - Bound your questions too. Give them the room that payments leave, or a quarter of the link if that is more.
+	//   - Do not resend payments just because they are late. During an election every validator waits for the same
+	//     leader.
+	//   - Probe instead. Once a payment has waited 250 ms, send one that has just been confirmed to every validator,
+	//     ten times a second. Leave a validator that answers 100 ms behind the median, and resend its late payments. Do
+	//     not go by the best, or all providers will crowd onto one validator.
+	//   - After REASON_UNAVAILABLE, send the payment elsewhere at once. Go back to a validator only when probes settle
+	//     there, and four seconds have passed without trouble.
+	//   - After any other "try again", wait about 30 ms at first and longer later, with jitter: up to 250 ms in a
+	//     payment's first two seconds, and 500 ms after that. Send a payment that was refused for load in the place of
+	//     a new one, so that your rate does not rise.
+	//   - After trouble of under two seconds, send the backlog as soon as answers flow. In lasting trouble, allow one
+	//     retry for every four final answers. Give most to the oldest payments.
+	//
+	// A stream is ended if it has 262,144 unread answers, or if its responses go unread for 15 seconds.
 	SubmitStream(context.Context, *connect.BidiStream[api.SubmitStreamRequest, api.SubmitStreamResponse]) error
-	// Outcomes says what became of some payments, and changes nothing.
+	// Outcomes says what became of some payments, and changes nothing. It waits while a payment's votes are
+	// outstanding, and never says "undecided" of one that any site had confirmed before the call began.
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
-	// Coins says which of some coins are unspent. Each look-up is linearizable.
+	// Coins says which of some coins are unspent. Each look-up is linearizable, and waits while a payment holds the coin.
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
 	// Directory says where a provider takes receipts, and which credentials are its own. Act only on what two sites agree on.
 	Directory(context.Context, *connect.Request[api.DirectoryRequest]) (*connect.Response[api.DirectoryResponse], error)
 	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
+	// It fails with "unavailable" if the validator may know only a part. docs/format3.md has the bytes.
 	// It is not a part of Info, since clients compare the sites' answers to that.
 	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
 	// Advance moves the turn of a wallet's store on, unless another copy of that store has. Believe only what two sites say.

@@ -1269,7 +1269,9 @@ type MakeRequestRequest struct {
 	Amount    uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	// By default in 15 minutes.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
-	// Where the payer's service is asked to post the receipt.
+	// Where the payer's service is asked to post the receipt, as {"receipt": "kesr1..."}, until the status is 2xx. It
+	// follows no redirect and uses no proxy. A service takes such posts at /receipts/OWNER, so the payer can read that
+	// name.
 	ReceiptUrl string `protobuf:"bytes,5,opt,name=receipt_url,json=receiptUrl,proto3" json:"receipt_url,omitempty"`
 	// Or else have the payer's service deliver it to this bank, which it finds in the directory. Then wait with GetRequest.
 	Deliver       bool `protobuf:"varint,6,opt,name=deliver,proto3" json:"deliver,omitempty"`
@@ -5357,6 +5359,7 @@ type Controls struct {
 	// It begins no payment. It still receives.
 	Frozen bool `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// It takes no receipt that would bring what it holds above this. Absent if there is no limit.
+	// Nor does it make such a request. Captures, mints and the owner's own money are not limited.
 	MaxHolding    *uint64 `protobuf:"varint,2,opt,name=max_holding,json=maxHolding,proto3,oneof" json:"max_holding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -184,6 +184,9 @@ func signOrder(order *wallet.Order, keyPaths ...string) error {
 
 func signCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: takes(1)}
+	cmd.Long = cmd.Short + `.
+A --signer gets one message of 32 bytes for each copy of the order, which is 1,153 if that
+lasts a day. Every signature is checked before it is saved.`
 	keyPath := cmd.Flags().String("key", "", "the holder's key file")
 	// This lets a script sign. It is off so that a holder reads what is signed. Use it only if the order was checked in another way.
 	// No gain was measured. See journal/issuer-orders.md.

@@ -54,7 +54,9 @@ func expectCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "expect ADDRESS", Short: "Give the operator's consent to a new issuer", Args: takes(1)}
 	cmd.Long = cmd.Short + `.
 From then on the cluster takes no new order that would leave any other, so the present
-issuer can mint and redeem no more. To call the change off, expect the present one.` + successionHelp
+issuer can mint and redeem no more. To call the change off, expect the present one.
+The command fails unless every coordinator has logged it. Below level 2 it waits only for
+the replicas that answer. All the issuers that a network ever has may have 500 keys together.` + successionHelp
 	out, dryRun := addPrinter(cmd), addDryRun(cmd)
 	return asOperator(cmd, func(o operator, args []string) error {
 		issuer, err := wallet.ParseAddress(args[0])

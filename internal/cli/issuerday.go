@@ -75,9 +75,14 @@ func agreesWith(audit *api.Audit, records []wallet.OrderRecord) bool {
 	return minted.String() == audit.Minted && redeemed.String() == audit.Redeemed
 }
 
+const orderTimeHelp = `An order counts on the day that the cluster has logged. The cluster has no time for an order
+from before level 3, one that a restore has redone, or one that a thousand others followed
+before the wallet first asked. Such a time is right only to within the admission window, so
+the report names the order if it is that near the day's beginning or end.`
+
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "report [ORDER...]", Short: "Report a day's mints and redeems, and reconcile all of them with a fresh audit"}
-	cmd.Long = cmd.Short + ".\nThe exit code is 1 unless the audit balances and agrees with the orders.\n\n" + bookHelp
+	cmd.Long = cmd.Short + ".\nThe exit code is 1 unless the audit balances and agrees with the orders.\n\n" + orderTimeHelp + "\n\n" + bookHelp
 	var day dateFlag
 	cmd.Flags().Var(&day, "day", "the day in UTC, as 2027-01-31, or the instant at which it begins (default today)")
 	credential := cmd.Flags().String("auditor", "", "the auditor's credential (default credentials/auditor-default.pem beside the cluster file)")

@@ -33,7 +33,8 @@ const (
 
 	listHelp = `The file is CSV, with columns headed "address" and "amount", and "reference" if you
 wish. Other columns, a title above and a total below are allowed. The whole file is
-checked first, and every bad or ambiguous line is named.`
+checked first, and every bad or ambiguous line is named. Make the amounts the last column.
+The file may be in UTF-8 or UTF-16, with commas, semicolons or tabs.`
 )
 
 // readText reads a file that a person has saved, in UTF-8 or UTF-16.
@@ -81,7 +82,13 @@ After any failure, run it again: it pays only the lines that are unpaid. Without
 key, a list is known by its contents, and is refused if another has had its file's name
 or paid any of its lines. To pay the same lines again, such as next month, give a new key,
 and the last one as --after.
-To give up a list whose file is lost, give --give-up and its key, and no FILE.`
+To give up a list whose file is lost, give --give-up and its key, and no FILE.
+
+A key belongs to the whole list, in any order. Two lines are the same if their address, amount
+and reference are. A list is unfinished until a run has reported its outcome. A list pays no
+more once a restore has lost some of its lines, or another list has paid some that it had left.
+Pay what is still owed as a new list: the file of outcomes shows it.
+A dry run finishes no pending payment. It counts those lines as not yet known, and exits with 4.`
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")

@@ -44,6 +44,11 @@ func reservationCommand(use, short string, args int) *cobra.Command {
 
 func reserveCommand() *cobra.Command {
 	cmd := reservationCommand("reserve ADDRESS AMOUNT", "Set money aside for a merchant, and print the token to hand over", 2)
+	cmd.Long += `
+
+Prefer a length of time for --until, since the cluster's clock counts it. A day means its end
+in UTC. A deadline can be 12,500 admission windows away, which is 43 days by default. A repeat
+under the same key keeps the first deadline. "kestrel wallet status" shows the token again.`
 	var until deadlineFlag
 	cmd.Flags().Var(&until, "until", "the deadline, after which you can take all of it back: as 2h, 5d, a last day or an instant")
 	cmd.MarkFlagsOneRequired("until")

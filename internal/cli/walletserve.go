@@ -22,9 +22,13 @@ import (
 // serviceGCPercent trades a few hundred megabytes at the peak for less of the collector's time, unless $GOGC is set.
 const serviceGCPercent = 400
 
+const serveHelp = `The files of --tls-cert and --tls-key can be renewed while it runs. GET /metrics gives
+kestrel_wallet_call_seconds, kestrel_wallet_calls_open, kestrel_wallet_receipts_waiting
+and kestrel_wallet_receipt_posts_total.`
+
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "serve", Short: "Serve the wallet file to a bank's programs, in JSON over HTTP and in gRPC", Args: cobra.NoArgs}
-	cmd.Long = cmd.Short + ".\nEach caller needs a token from \"kestrel wallet grant\". The other commands go on\nworking meanwhile. docs/service.md is the guide.\nIf the wallet has a database and another writer, it stands by to take over.\n\n" + passphraseHelp
+	cmd.Long = cmd.Short + ".\nEach caller needs a token from \"kestrel wallet grant\". The other commands go on\nworking meanwhile. docs/service.md is the guide.\nIf the wallet has a database and another writer, it stands by to take over.\n\n" + serveHelp + "\n\n" + passphraseHelp
 	path, provider, flags := addWalletFlag(cmd), addCaller(cmd, protocol.Provider, paymentTimeout), cmd.Flags()
 	address := flags.String("listen", "127.0.0.1:7300", "where to listen; any address but loopback needs TLS")
 	certificate, key := flags.String("tls-cert", "", "the service's certificate chain, in PEM"), flags.String("tls-key", "", "its private key, in PEM")

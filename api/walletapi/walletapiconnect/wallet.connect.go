@@ -130,7 +130,7 @@ type WalletServiceClient interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
-	// SetControls freezes or thaws an owner, and limits what it may hold.
+	// SetControls freezes or thaws an owner, and limits what it may hold. In an outage that holds at once, but repeat the call until it succeeds.
 	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
@@ -147,6 +147,9 @@ type WalletServiceClient interface {
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
+	// Without known_as, a list that shares addresses with an unfinished one waits, and is paid once a call under the
+	// other's key succeeds. It is refused if the other has had no call for 5 s, but told to try again if any PayList
+	// got resource_exhausted in that time. So stop repeating a list before you correct it.
 	PayList(context.Context, *connect.Request[walletapi.PayListRequest]) (*connect.Response[walletapi.PayListResponse], error)
 	GetListProgress(context.Context, *connect.Request[walletapi.GetListProgressRequest]) (*connect.Response[walletapi.GetListProgressResponse], error)
 	// GetPayment gives a key's payment as it stands, and sends nothing.
@@ -155,7 +158,8 @@ type WalletServiceClient interface {
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
 	// ListDeliveries gives the receipts that payees' banks have yet to take.
 	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
-	// Sign gives a payment the signature of its owner's device, and settles it.
+	// Sign gives a payment the signature of its owner's device, and settles it. Such an owner makes no requests or
+	// orders, and its coins are not merged. Any that the device spends elsewhere count as missing.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
 	Prove(context.Context, *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error)
@@ -640,7 +644,7 @@ type WalletServiceHandler interface {
 	GetOwner(context.Context, *connect.Request[walletapi.GetOwnerRequest]) (*connect.Response[walletapi.GetOwnerResponse], error)
 	// ListOwners gives up to 10,000 owners' balances, in order of their names.
 	ListOwners(context.Context, *connect.Request[walletapi.ListOwnersRequest]) (*connect.Response[walletapi.ListOwnersResponse], error)
-	// SetControls freezes or thaws an owner, and limits what it may hold.
+	// SetControls freezes or thaws an owner, and limits what it may hold. In an outage that holds at once, but repeat the call until it succeeds.
 	SetControls(context.Context, *connect.Request[walletapi.SetControlsRequest]) (*connect.Response[walletapi.SetControlsResponse], error)
 	// MakeRequest asks to be paid. The reference names the request for good, and a repeat returns it.
 	MakeRequest(context.Context, *connect.Request[walletapi.MakeRequestRequest]) (*connect.Response[walletapi.MakeRequestResponse], error)
@@ -657,6 +661,9 @@ type WalletServiceHandler interface {
 	// Refund pays back all or part of a sale, or a coin that did not pay its request.
 	Refund(context.Context, *connect.Request[walletapi.RefundRequest]) (*connect.Response[walletapi.RefundResponse], error)
 	// PayList pays up to 250,000 payees, each once for the list's key.
+	// Without known_as, a list that shares addresses with an unfinished one waits, and is paid once a call under the
+	// other's key succeeds. It is refused if the other has had no call for 5 s, but told to try again if any PayList
+	// got resource_exhausted in that time. So stop repeating a list before you correct it.
 	PayList(context.Context, *connect.Request[walletapi.PayListRequest]) (*connect.Response[walletapi.PayListResponse], error)
 	GetListProgress(context.Context, *connect.Request[walletapi.GetListProgressRequest]) (*connect.Response[walletapi.GetListProgressResponse], error)
 	// GetPayment gives a key's payment as it stands, and sends nothing.
@@ -665,7 +672,8 @@ type WalletServiceHandler interface {
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
 	// ListDeliveries gives the receipts that payees' banks have yet to take.
 	ListDeliveries(context.Context, *connect.Request[walletapi.ListDeliveriesRequest]) (*connect.Response[walletapi.ListDeliveriesResponse], error)
-	// Sign gives a payment the signature of its owner's device, and settles it.
+	// Sign gives a payment the signature of its owner's device, and settles it. Such an owner makes no requests or
+	// orders, and its coins are not merged. Any that the device spends elsewhere count as missing.
 	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
 	// Prove gives a proof of payment, which anyone can check without the cluster.
 	Prove(context.Context, *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error)

@@ -230,7 +230,7 @@ func (s spread) String() string {
 	return fmt.Sprintf("%d with p50 %.3f s, p99 %.3f s, most %.3f s, %d over 2 s", len(s), s[len(s)/2].Seconds(), s[len(s)*99/100].Seconds(), s[len(s)-1].Seconds(), len(s)-quick)
 }
 
-// BenchmarkService measures the figures that docs/service.md gives, through "kestrel wallet serve" in a process of its own. It ignores b.N.
+// BenchmarkService measures the figures of journal/service-speed.md, through "kestrel wallet serve" in a process of its own. It ignores b.N.
 // Single payments are run twice, and the second time two sites vanish halfway.
 func BenchmarkService(t *testing.B) {
 	r, ctx, count := start(t, must(wan.Named(*network))), t.Context(), int(duration.Seconds())**rate
