@@ -110,6 +110,7 @@ func anchorsCommand() *cobra.Command {
 		Long: `Change where the replicas whose directories are beside the cluster file keep their anchors.
 Stop them, run this on their host, and start them again. Do one site at a time: replicas
 that leave "data" or a directory count again only once the other sites have proven them.
+A host's replicas can share a directory. It must belong to their user, be writable by nobody else, and not be a symbolic link.
 
 ` + anchorChoices,
 		Example: "  kestrel anchors /mnt/anchors/kestrel --cluster /var/lib/kestrel/cluster.toml --systemd",

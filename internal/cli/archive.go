@@ -26,6 +26,10 @@ func archiveCommand() *cobra.Command {
 Stop them, run this on their host, and start them again. Outcomes begin to move once the last upgrade is finalised.
 A coordinator whose folder is new fetches from its peers whatever its earlier one held, unless you copy that first.
 
+A file of outcomes moves once it is complete, which is after 11 hours or 4 GiB. Each replica keeps reading its archive through,
+at 5 to 80 MiB a second, so that traffic should be free. Keys for S3 must read, list, write and delete, and not expire.
+While an archive is missing, its replica answers "try again" for the outcomes in it, and new files stay on the main disk.
+
 ` + bucketHelp,
 		Example: "  kestrel archive /mnt/archive --cluster /var/lib/kestrel/cluster.toml --systemd",
 		Args:    cobra.ExactArgs(1),

@@ -281,7 +281,11 @@ func replaceAuthorityCommand() *cobra.Command {
 with those, and providers have their new credentials from "kestrel authority reissue".
 ID is that of the authority to replace, so that running the command again only writes the bundles again. Without it, the command says which that is.
 The nodes are those of the cluster file. Give --map if any has been added, moved or revoked since that was written,
-or if the file came from "kestrel bundle --out", which leaves out the checkers.`,
+or if the file came from "kestrel bundle --out", which leaves out the checkers.
+
+Use it too if an earlier release dated an authority ahead, and that authority issues credentials already.
+Nodes of release 1bac1a95 can restart with an old map, so that a version cannot be signed. Restart the map's five
+replicas with a later release, and run "kestrel change refound-map" with that, before you reissue.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	path, out, offline := addClusterFlag(cmd), addPrinter(cmd), addOfflineFlag(cmd)

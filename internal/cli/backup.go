@@ -91,7 +91,11 @@ func runBackupCommand() *cobra.Command {
 		Use:   "run --to STORE",
 		Short: "Copy every log each second, and checkpoints each hour, until told to stop",
 		Long: `It carries on where the store ends, so it may be killed and started again. Payments never wait for it.
-"kestrel status" shows how far behind it is, and any trouble. Logs go to standard error as JSON.`,
+"kestrel status" shows how far behind it is, and any trouble. Logs go to standard error as JSON.
+
+If a store that was begun has vanished, a running backup waits for it, and one that is starting refuses. To begin afresh, name another directory or prefix.
+A directory needs hard links, and no symbolic link in it may lead out of it.
+When an AWS_SESSION_TOKEN expires, the backup exits with 1, and its unit starts it with the keys that /etc/default/kestrel-backup then has.`,
 		Example: "  kestrel backup run --cluster cluster.toml --to file:///mnt/backup/kestrel --mount-point /mnt/backup",
 	}
 	signIn := addBackupCredential(cmd)
@@ -171,7 +175,9 @@ func verifyBackupCommand() *cobra.Command {
 		Short: "Read the whole store, replay it from a base, and balance that base's audit",
 		Long: `It loads two sites' checkpoints of each group, compares their contents, and replays the log to its end.
 It needs the coin key, and the memory of the largest replica. It changes nothing, and needs no cluster.
-It names every object that is missing or damaged, and exits with 1 unless all is sound.`,
+It names every object that is missing or damaged, and exits with 1 unless all is sound.
+If the newest base fails, try an older one with --base. If an altered object is one that the running backup has yet to find,
+remove it. The backup misses it on its next pass, and copies the file again.`,
 	}
 	out := addPrinter(cmd)
 	offline := cmd.Flags().String("offline", "", "the directory that has coin.key (default offline/ beside the cluster file)")

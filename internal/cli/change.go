@@ -104,8 +104,13 @@ func removeCommand(name, short string, role protocol.Role) *cobra.Command {
 
 func moveReplicaCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "move-replica NODE HOST",
-		Short:   "Move a replica, a validator or a checker to another host of its site",
+		Use:   "move-replica NODE HOST",
+		Short: "Move a replica, a validator or a checker to another host of its site",
+		Long: `Move a replica, a validator or a checker to another host of its site. Give the new host an empty data directory.
+
+The job can be called off freely until the group begins to swap the two replicas. After that it can be only if the new host
+has stopped answering, and the group can do without it.
+If the new host is the old one, both processes run there until the move is done, and both must be started again after a restart.`,
 		Example: "  kestrel change move-replica shard-3-b b4.example",
 		Args:    takes(2),
 	}

@@ -27,7 +27,10 @@ unpacked there once, and print the replicas. Payments go on throughout. This nee
 Without --hosts or --site, the new replicas go to the hosts of the old ones.
 A copy that only one site has, and that replaced replicas have signed, is named and left out.
 If the replicas have applied a later version than any that is signed, that is taken instead, provided that three
-of them agree on it and the groups bear it out. Otherwise the command refuses, and says what would be lost.`,
+of them agree on it and the groups bear it out. Otherwise the command refuses, and says what would be lost.
+Bring back any replicas that are away. Failing that, give --drop-unsigned, and make again each change that it lists.
+Give --join for a copy that was left out only if you trust it, since replaced replicas could sign a false one.
+If two people ran the command at once, run it again, and start only the last bundles.`,
 		Args: cobra.NoArgs,
 	}
 	where, units, out := addPlacement(cmd), addUnitFlags(cmd), addPrinter(cmd)

@@ -24,7 +24,14 @@ func restoreLedgerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore",
 		Short: "End a cluster that has lost a group's majority for good, and found another from its backup",
-		Long:  "The steps are retire, plan, build and fetch. Each may be killed and run again. Follow docs/restore.md.",
+		Long: `The steps are retire, plan, build and fetch. Each may be killed and run again. Follow docs/restore.md.
+If you have no operator's credential, "kestrel credential issue operator default" makes one without a cluster.
+
+If the authority has expired, retire the nodes and gather the claims with the old credentials. Then run "kestrel authority replace",
+and destroy the bundles that it writes, which are for the old cluster. Once the restored nodes run, run "kestrel authority reissue",
+give each caller its new credential and ca.pem, and run "kestrel authority finish".
+
+The new cluster keeps the old one's level, except that level 0 rises to 1. If the restore has lost a finalise, finalise again.`,
 	}
 	cmd.AddCommand(retireCommand(), planRestoreCommand(), buildRestoreCommand(), fetchRestoreCommand())
 	return cmd
@@ -155,9 +162,13 @@ func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
 
 func planRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "plan --from STORE",
-		Short:   "Work out the restored ledger, and say what would be lost",
-		Long:    "It changes nothing. It needs the coin key, and about three times the memory of one site's replicas. Long lists are cut short, except with --json.",
+		Use:   "plan --from STORE",
+		Short: "Work out the restored ledger, and say what would be lost",
+		Long: `It changes nothing. It needs the coin key, and about three times the memory of one site's replicas. Long lists are cut short, except with --json.
+
+If a claim is redone only if you choose it, ask the providers, or for an order the issuer, whether it was confirmed. If so, give --choose.
+If the cluster's time was ahead of the backup's clock, look at the clock of the backup's host, and give --backup-clock-behind.
+If a build would be refused, retire or destroy three replicas of each group that the plan lists.`,
 		Example: "  kestrel restore plan --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims",
 	}
 	out, options := addPrinter(cmd), addRestoreOptions(cmd)
@@ -232,6 +243,9 @@ func fetchRestoreCommand() *cobra.Command {
 Then run "kestrel licence" here, unless the cluster is a trial. From now on this ledger is never built again. Only one bundle ever gets a replica's first checkpoint.
 In any later one that replica is empty, and copies its peers' state.
 The command ends once the cluster can start, which is one admission window after the build.
+
+For a day after the fetch, a group starts once four sites run. Older bundles wait for all five. If that cannot be,
+destroy them, and build again with --from-build BUILD --destroyed a,b,c,d,e.
 
 ` + anchorChoices,
 		Example: "  kestrel restore fetch --from file:///mnt/backup/kestrel --anchors /mnt/anchors/kestrel --host a1.example",
