@@ -27,7 +27,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | speed | [one batch interval](one-interval.md), [a shorter one while cores are spare](spare-cores.md), [look-ups that stay out of the log](look-ups.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [locks in the index](locks-in-the-index.md), [what shards cost in a cluster](shards-cpu.md), [columns on the wire](columns-on-the-wire.md), [a coordinator of lots](lots.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [hints for signatures](hints.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [the large size](the-large-size.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
 | measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [lots on separate machines](lots-on-machines.md), [climbing to the large size](climbing.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
 | testing | [the simulator](simulator.md), [testing the restart rule](testing-the-restart-rule.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
-| the code | [the layout of the tree, its words and its size](tree.md), [parts that own their state](seams.md) | |
+| the code | [the layout of the tree, its words and its size](tree.md), [parts that own their state](seams.md), [a shorter manual](a-shorter-manual.md) | |
 
 ## Checks
 

@@ -125,3 +125,20 @@ These numbers are unrelated to those in [the first list of traps](traps.md).
 | 30 | A true word and a later clone lose nothing. | `TestAVoteCountsOnlyIfItIsProvenByTheCandidatesLastNonce`, `TestALaterNonceEndsEveryClaim`, `TestTrueWordsAndALaterCloneLoseNothing` |
 | 31 | An early word stalls nothing. | `TestAReplicaLearnsThatAWordCameTooEarly` |
 | 32 | A copy at a new host panics nobody. | `TestANewHostRefusesACopyOfTheOldHostsDirectory` |
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A replica is mended from the other four sites. It notices if it is given an old copy of its data, and does not count until the others have brought it up to date. For that, keep data directories on a local file system that records when each file was born, such as ext4 with its default inodes, or XFS.
+
+`kestrel vouch --name` also works for a copy that you have already started and stopped again. It overrules all evidence against the copy, and
+
+The status calls a replica *barred* if there is evidence against its directory: it is behind its anchor, it is a copy that no anchor in memory proves, another copy has run in its place, or a peer remembers it further along, or has committed an entry that it and two proven replicas lack.
+Neither a durable anchor nor vouching for its site proves it. With three barred replicas, even five sites decide nothing.
+
+- **By a nonce.** After a reboot, or if the record is missing, the replica takes a new random name, and the leader logs that name in an entry called a *nonce*.
+  Once the replica has saved its own committed nonce, it holds all that it could have forgotten. Only a replica's latest nonce counts, so a clone's nonce fences its original.
+
+A replica that is behind pulls what it lacks from a follower, to spare the leader's link. Unless the group is waiting for it, it takes only the bandwidth that payments leave.
+It saves and acknowledges entries while it still loads its state, so two running replicas and one that has just started can settle payments.

@@ -28,3 +28,8 @@ Moves, and the rebuilding of a range's index, still take a whole range at once.
 
 On [fifteen shared machines](lots-on-machines.md), with a validator on each shard's host, audits of 800 million coins took 28 and 23 s, in one run each. Both came just after an overload, and the hosts took up to two thirds of some machines.
 The three changes were not timed apart, and no range there was large enough to be sliced. The simulator slices about half the ranges in half its seeds. The 2 ms are a sum, and have not been measured.
+
+## Details from the manual
+
+The sites take turns to run an audit, every ten minutes unless you set `audit_every_seconds`. A lost site's turns are skipped, so
+with two sites lost there can be three intervals between audits.

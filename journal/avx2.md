@@ -94,3 +94,36 @@ One run of `BenchmarkWhatHasAPrice` on Zen 5 with AVX2 gave these µs.
 Each price still covers the cluster's cost, so none changed. At the validator alone a forgery costs 3.9 purchases, since it is verified twice and without an equation.
 
 Without `--host-ifma`, `kestrel init` now counts 17 µs for a validator and 13 for a checker, in place of 28 and 26. A host that lacks even AVX2 still costs the old figures.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+| | in lanes | with the library |
+|---|---|---|
+| processor | x86-64 with AVX2 and FMA, and quicker with AVX-512 IFMA: `grep avx512ifma /proc/cpuinfo` | any other |
+| code | `internal/crypto/ed25519x8` | curve25519-voi |
+| method | Eight signatures go side by side, one in each *lane* of the vector registers. One equation covers 48 to 2,048 of them. If there are fewer, or it fails, each gets its own verdict. | One equation covers a group of signatures. If it fails, each is verified alone. |
+| a provider that has sent bad signatures | shares batches with the others | gets batches of its own, with smaller groups, until its record is clean |
+
+An equation has a random coefficient of 128 bits for each signature, so a forgery passes it with a chance of one in 2^128.
+Once failed equations have taken over 2,048 more signatures than those that held, the next 16,384 get separate verdicts.
+
+`internal/crypto/p256x8` verifies P-256 signatures in the same lanes, each with its own verdict. Go's library does so on other processors, and for any signature whose
+sum would add two points with the same x. Sums begin at a random point, so a signer can bring that about only with a bad signature.
+
+A signature and its key leave out two coordinates, which are slow to find and quick to confirm. A validator sends them to its checker, as a *hint* of 64 bytes.
+That spares the checker two square roots for Ed25519, and lets it put 24 to 1,024 P-256 signatures in one equation. It still makes the whole check, and trusts no hint: a wrong one only costs time.
+
+| check | when | if it fails |
+|---|---|---|
+| Each lane judges a known good signature and a forgery. | at first use, every 1,024 calls, and after a batch with several bad signatures | The process stops. |
+| An equation of either curve judges known good signatures, and then one forgery among them. | at first use, and every 256 equations | The process stops. |
+| Each lane hashes a known coin as the library does. | after each batch | The process stops. |
+| The table of the base point's multiples has the right checksum. | after every call that finds a bad signature | The process stops. |
+| The library gives a second opinion. | on one signature in 1,023, and on each batch's first bad one | The library judges that batch and all later ones, and `KestrelVerifiersDisagreed` fires. |
+| A payment that failed is verified again, from a copy that has a checksum. | always | The library judges each signature of the group. |
+
+A disagreement with the library does not stop the process, because the same signature could then be sent to stop every validator.
+
+The lanes have run on an AMD Zen 5, and with AVX2 on a Zen 3. Only separate Ed25519 verdicts with IFMA have run on an Intel Xeon (family 6, model 207). No cryptographer has audited any of it.

@@ -54,3 +54,32 @@ It now fetches on while up to four runs are written, and lists them in order. Th
 
 The limit is now about 37 MB a second for each group: a run's two requests still wait for each other. Several processes would need several writers of one index, and 160 MB a second should fit one host.
 **No real backup has run at that rate,** so its processor time and its cost to the replicas are not measured. A base of 8 billion coins takes over two hours at the default limit on copying.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A store has an object named `identity`, and nothing is written where that is missing. If the store vanishes, as when its file system is unmounted, a running backup
+raises an alarm and waits for it, and one that is starting refuses. To begin afresh, name another directory or prefix, or issue a new credential if the backup has not run since a `refound-map`.
+A store is begun only once three of the map's
+replicas say that this backup had none there. In a directory it also needs `--mount-point`, which says where the store's file system must be mounted, and is `/` for the host's own. A container cannot see that its host has lent it a bare mount point, so check that before the first start.
+
+| what | when | on whose word |
+|---|---|---|
+| each group's new log entries | every second | two sites give the same SHA-256 |
+| the map, `cluster.toml` and `ca.pem` | when the map changes | the map's signatures |
+| a *base*: two sites' checkpoints of every group, with all older outcomes, and then the number of an audit | every hour, and after a gap, damage, or a change of groups | `verify` compares the two |
+| the index, which lists the rest | about every second | numbered, chained and signed by the backup's credential |
+
+A file that the last base has is not copied again. If the backup is killed during a base, it keeps the volumes of old outcomes that it has copied, which the folder `copied` lists meanwhile. It copies the coins and the recent outcomes afresh.
+
+`status` and `verify` say up to when the store has all payments, by the rule that a restore goes by: every group that has worked since the base has an unbroken log.
+Otherwise they name the gap, and exit with 1. That time moves on only while three proven replicas of each group answer, not counting one whose vote is [passing to a new host](../docs/changing.md), or one that is known to have lost its vote to a clone, another disk or another host. Any command gives up on a store that makes no progress for a minute.
+
+`verify` reads every object, and names each that is missing or altered. It loads both checkpoints of each group into the real state machine, brings them to one entry, and compares
+their contents. It replays the logs to their ends, and checks that every group which they have given coins or payments since the base has a log, and that the coins which the base's audit counted add up to the supply. It needs the coin key and the memory of one replica, but no cluster. It changes nothing.
+
+A copy of a running store, with objects that are later than its index, can be restored, but `verify` names the records that it lacks. Stop the backup to copy its store.
+
+`prune` removes the bases that are older than the period, and what only they need. It never removes the newest, or what a restore's build uses. The backup may be running, and the store may be full. A `verify` that it overtakes goes on to check what is left.
+It removes nothing if an object of a base that stays is missing. It also reads the newest base and the log since, and removes nothing if any of that is altered.

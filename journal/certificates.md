@@ -50,3 +50,18 @@ No answer was wrong, every audit balanced, and after each rotation every port re
 | `rotate-authority` | **5.6** | | 7.2 million | 2,865,574 |
 
 So a restart misses its aim of 1 s, and one run is too few to show that a rotation keeps to 2 s. In both quiet runs the longest wait was at the leading site, as that stopped.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+The clock of the machine that has `offline/` decides only when a new authority expires, so check the date that `authority begin` and `authority status` print.
+Earlier releases also took its first day from that clock. If they dated one ahead, run `authority begin` again with this release, or [replace it](../docs/certificates.md) if it issues already. Unpack with this release too.
+
+After `authority reissue`, the status waits for any caller whose last call was with its old credential, until it calls with the new one. It only names those that have not called. `--wait` gives up after ten minutes in which no caller does. To go on without one, revoke its old serial.
+
+A step is refused until every node reports the one before, and while a job is adding or moving a node. You can interrupt any of them. Run again, it only writes the bundles that are still needed.
+
+In `authority replace`, a node that a job awaits gets a credential too. If it has not been installed, `unpack` passes over it, and you [start it](../docs/changing.md) after step 3.
+If the map has lost its majority, [found it again](../docs/changing.md) before step 3. That takes the copies which the nodes saved under the old authority.
+A thief could have signed those, so if only one site has some change, the command stops, and asks you to read that copy.

@@ -151,3 +151,29 @@ Three credentials of the map, from three sites, can sign anything for a node tha
 Each time the leaders' site lost its large packets while one other site was down, and coordinators went on
 leading from there for 20 s or more. No answer was wrong. The same pair of faults, with no job under way, cost 11 s in one of four tries. The black hole blocked the heartbeats' connection, while small entries
 passed and kept the followers from standing. 405d61a mended that. The seed then passed in one run, which drew the same pair of faults, with a longest wait of 3.6 s.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A node that answers but does not keep up holds a job for ten seconds, and then counts as lost. New groups must start at every site but those from which nothing at all has been heard, which are at most two. Start those nodes from their bundles when the site returns, or else move them. Below level 2, all five must start.
+A group can be in only one job at a time, and at most 16 jobs can be under way.
+
+A change may not give a host to a second site, unless the cluster is a trial that has such a host already. Two names that lead to one address are refused too.
+The command cannot tell two addresses of one machine, or judge a name that does not resolve where it runs.
+
+A removal cannot be undone, so three of the map's replicas each check it for themselves. Before a shard goes, three of its replicas must say that they are empty (one may instead be outvoted), and the coordinators that they have finished with it.
+Before a replica goes, three of those that remain must say that they vote. Until then payments go on, and `kestrel status` gives the reason.
+If the map's leader acted on false reports, the map takes no further change, and you must [found it again](../docs/changing.md), with `--drop-unsigned`.
+
+A new version counts once the replicas at three sites have signed it. So a damaged copy is noticed, and any node can pass one on.
+Each node asks for new versions twice a second, takes only one that follows from its own copy, and saves it in `map.json`.
+It asks at admin ports, and at peer ports if those fail, so a node that can take part in payments can also learn of a revocation.
+A node that was away while others moved gets their addresses from them, but only through the admin ports.
+
+A node with an old copy may cost a payment a retry, or say "try again" until it learns of a new group, but it never gives a wrong answer. `kestrel status` names it after five seconds.
+
+Each founding begins an *epoch*, whose versions and job numbers start at the next whole billion. An old replica that has answered the command signs nothing for a minute, so a change that is tried meanwhile may be lost, unconfirmed.
+If the command fails before any node has the new map, the old one carries on after that minute.
+
+The map can *fork*, because a node refuses an epoch that would undo a revocation, a job's work or a later command in its own copy, and because a failed command may leave its map at some nodes.

@@ -287,3 +287,14 @@ With two validators a site and five groups of each kind, at 2,000 payments a sec
 
 By arithmetic, 9,680 of those belong to the standing links within each group. They grow with the number of groups, and not with its square. We left them,
 since a step from idle to the peak would otherwise wait for their handshakes.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+Nodes send each other messages, called *frames*, over TCP. Heartbeats, the log, requests and bulk transfers each have their own connections, called *lanes*, so that
+none waits behind another. A node also stays connected to a leader's followers, so that a failover waits for no TLS handshake.
+The connections that the cluster's rated load needs stay open while it is idle, and carry padding once, so that a sudden load finds TCP's windows open. A busy node sends none while its link is full.
+Between sites, the log and requests go as UDP datagrams with parity, so that a lost packet seldom costs a round trip. They are sealed with keys from the lane's TLS session.
+A lane goes back to TCP while its path has a lasting queue, loses over 2.5% of packets, or blocks UDP, and keeps to it where packets are jumbo. If it overflows that queue, it cuts its bytes in flight.
+A frame may be lost, but is never changed, and its sender repeats it if it still matters ([`transport`](../internal/transport)).

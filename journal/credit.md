@@ -67,3 +67,18 @@ On those machines an overload settled 246,000 a second, with no election while i
 ## What is left
 
 [Bug 3002](bugs/3002-limits-of-credit.md).
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+1. **Windows bound what has started.** Each log has a *window* of bytes in flight, sized by what it delivers. A payment waits in its coordinator's queue, oldest first, until that log and those
+   of its shards all have room ([`coordinator/window`](../internal/coordinator/window)). Less starts while the leader's heartbeats show a queue on its link. Otherwise the expected load starts whatever the windows say, until a log is half a second late.
+   That is the usual load, which a new leader inherits, and it grows towards the rating while payments wait. So neither a slow quorum nor cold connections hold it back.
+2. **Credit bounds what has been let in and has not started.** Each coordinator has half a second of its rated load, and up to a second more after a stall. It shares that among the validators whose payments
+   wait ([`coordinator/credit.go`](../internal/coordinator/credit.go)). A validator verifies nothing without credit. A group that falls silent, or one shard of many that lags, has only its own payments refused.
+3. **Validators pass the credit on.** They serve first the provider that the whole cluster has lately served least, and tell each stream how much more it may send ([`validator/intake`](../internal/validator/intake)).
+   The rest waits at the provider. A caller that sends more is told "overloaded", before any signature is checked. Questions need no credit.
+
+A late answer shrinks no credit, and repeats almost nothing: a request is sent again when its receiver is silent or replaced, or has answered a later one.
+A new leader gets at once only what a failover leaves at the usual rate, oldest first, and the rest at that rate and as it answers ([`dispatch/backlog.go`](../internal/validator/dispatch/backlog.go)). All other bounds on queues only protect memory.

@@ -160,3 +160,12 @@ stays stopped, because a confirmed payment may have been saved at just those thr
 A copy shows whether it was made with `cp`, `rsync` or `tar`, in place or not, and even if it lacks only one entry or brings its anchor along. That is because two small files, the *marks*, are renamed at every write,
 and their names hold their own inode numbers and times of birth. The names also say how far the log was synced, so damage to its end is not taken for an interrupted write.
 The loss of one mark does no harm, but if both are removed the next write fails.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A replica that finds a damaged file [fetches the file again](../docs/guarantees.md), or else a peer's whole saved state, and keeps its
+vote. While fewer than three other sites are healthy, it needs room for both that state and its own.
+
+If every running replica is outvoted, empty none of them. Bring back or replace the other sites. Once three answer, they go back to the last checkpoints that a peer confirmed.

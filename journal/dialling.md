@@ -40,3 +40,9 @@ These are the scenes of `internal/lab/accidents`, once each on three busy cores.
 | the same, after a third site's nodes restart | nodes and caller | | 0.58 s |
 
 When one host took a new address and another took its old one, the cluster was healthy again within seven seconds.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A name server is needed only to find a host that is new, or whose address has changed. Nodes and commands remember addresses in `addresses.json`, which is safe to delete.

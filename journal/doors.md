@@ -95,3 +95,16 @@ That workload adds an eighth of a coin of dust for each payment, so a single pro
 We first kept the charge of any payment without a final answer. The reviewer used up a ration with five payments that had no money behind them, and whose expiries were too far off.
 
 A real bound needs a sponsor in each coin, and so a new format of payment. [The guarantees](../docs/guarantees.md) say how long filling takes without one.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+- A flood can keep a provider from opening connections if it comes from hundreds of addresses, but only if the provider has no ticket and has not called that validator from its address since the validator started,
+  or else is at a new address and the flood has its ticket. So can one from the provider's own address, unless the provider offers a [ticket](../docs/protocol.md) that the attacker has not read on the wire. Tickets work only on Linux.
+
+- Anyone who can reach an admin port learns from its health checks which node that is, and whether it is running and ready.
+
+- One caller can hold about 900 MiB of a validator's memory, and all together 4 GiB. Go's collector can double that. A validator with under 4 GiB allows one caller less.
+- A provider that [steers](../docs/protocol.md) everything to one coordinator can overload it. The busiest providers are then refused first.
+- Extra outputs, the coins that a payment adds beyond two, have a daily allowance: one provider needs seven days to fill half-full shards with them.

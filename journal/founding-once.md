@@ -64,3 +64,16 @@ A peer that remembers the standby may answer the operator though it cannot reach
 
 **A false `--destroyed`, or a second store with a second `offline/`.** Sites that are cut off look destroyed, and two desks that share nothing cannot learn of each other.
 `TestASecondStoreWithASecondOfflineFoundsNoSecondLedger` shows it.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A node refuses to start if a file is wrong, and says what to do. A new replica needs the consent of the other four of its group, or of three that vote already, so a new cluster needs all five sites before it settles anything.
+Each replica consents only once, and records that in files named `founder-*`, beside its credential. Leave them there. They make a bundle that is unpacked again start as an empty one does,
+if two peers have kept theirs, or one that can be reached. Start the cluster within 30 days of `init`, since older bundles can only join one that runs. That does not cover [a map that is founded again](../docs/changing.md).
+
+In a restore, the building machine's clock matters. One that is behind stops the build at any later claim. So does one that most sites' records and providers' claims show to be behind, or a week ahead, until you give `--now`. One that is ahead [keeps the new cluster from starting](../docs/restore.md).
+
+If payments may be lost, `licence` checks the build's date against the new hosts' clocks. If that was behind, or this machine has rebooted since, it asks for `--stopped-by`, a time by which the old cluster had stopped.
+If the build's date is before that, it tells you to build again.

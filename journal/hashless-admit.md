@@ -103,3 +103,11 @@ so most orders were dropped and waited for their resend. Both seeds pass with ho
 change also shifts what a seed does. With that plan forced on 400 seeds, the longest doubt was 6.9 s with hashes, 9.1 s
 without, and 7.8 s with the shorter horizons. The last 5,000 seeds say less about this case, because the simulator had
 meanwhile been given smaller bursts for such plans. An order that a full shard drops is still found only by a timeout.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+**If the Prepare was lost,** the new leader cannot repeat it, since the Admit has no hashes. So the shard stores the vote *never*, which counts as busy, and which it repeats if the Prepare
+arrives late. The payment is retried with the hashes that its validator sends again. If those do not come within
+three seconds, the leader *withdraws* the payment, which is then as if it had never been admitted. The comment on package [`coordinator`](../internal/coordinator/coordinator.go) explains why this is safe.

@@ -45,3 +45,13 @@ Against SeaweedFS on loopback, on four busy cores that it shared, a volume of 51
 - The scrub reads at most 80 MiB a second, one request at a time. After two weeks at the peak, a pass takes longer than the week that it aims at.
 - A site that loses its bucket fetches all history from its peers. A backup has its own copy of every volume, and a restore's bundles carry them until the nodes run.
 - The parts of a volume that is pruned while it is moving stay in the bucket.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+While an archive is missing or hangs, `kestrel status` says so, and its replica leads only if no better one can. It then answers "try again" for the outcomes in it. Other payments go on, and new files stay on the main disk.
+The replica counts as `damaged`, and not as spare. Nothing is fetched again meanwhile, so wipe no other coordinator. If the archive is lost for good, run the command with a new one, and the replica fetches the files from its peers.
+A replica that returns while no peer can supply some of those files goes on without them, and is `filling` until it has them.
+An archive that is mounted or copied after the node has started is taken up within seconds.
+A file whose outcomes were pruned while its data directory was lost stays in the archive.

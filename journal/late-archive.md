@@ -66,3 +66,14 @@ group for good. A volume that no peer has is sought for ever, and its payments g
 - A volume that is half fetched begins again after a restart, a repair, a question about another, or four refusals in a row.
 - A replica with a damaged disk still reads all the volumes that it has before it votes, to see which it can keep.
 - The manifest and the pulse each gained a flag. The manifest's format is now 2, and a directory of format 1 is refused.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A coordinator replica votes before it has the outcomes of old payments, and its state is `filling` until it has fetched them
+all. It uses only the bandwidth that payments leave, up to `transfer_bytes_per_second`, and it carries on after a restart. The status says how much is left.
+
+A coordinator keeps outcomes in memory, in *buckets* by expiry. Once a bucket's payments have all expired and been decided, it is
+written to a file. Those files are merged into large *volumes*, which are identical on every replica. Applying the log never reads a volume, so a replica that has lost its disk
+votes again before it has fetched them.

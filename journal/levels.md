@@ -60,3 +60,14 @@ So rewording a message is a change of format. `TestTheLogsOfEarlierReleasesKeepT
 **Following the manual** from bccdaaf2, on loopback and without systemd, worked, also with a site away and three vouched for.
 It found that `upgrade status` told the operator to wait for site a, or excuse it, when a was only waiting for the lost site e. It now names the lost site first.
 When we started bccdaaf2 again afterwards, the replicas that we looked at stopped at their first new log entry, and the new program then balanced its audit.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A wallet file of version 4 or 5 is converted when it is first opened, which reads all of it once. Earlier programs then call it damaged, and leave it as it is. It is not: don't follow their advice to restore it.
+A file that has no mirror starts one, unless its first command is `kestrel wallet mirror --none`.
+
+A wallet file with a passphrase is of version 7 if this release has created or restored it, or changed that passphrase. Earlier programs call that damaged too, even while it is served, though they can restore from its mirror. Files of version 6 are not converted.
+
+An owner's key follows from its name, and earlier programs did not normalise names. To bring back such an owner after a restore without the mirror, use `kestrel wallet add --exact`.

@@ -80,3 +80,28 @@ Fifteen noisy machines ran 9f861ea8, which has these rules. Each figure is one r
 ## Not done
 
 No damper was deleted, and there are more rules than before. We did not hold the pre-vote within the silence. It would gain one round trip, about 60 ms, but a leader that is stopped for 250 ms just before a heartbeat would then have no margin left.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A group's replicas exchange *heartbeats* every 50 ms, or every 400 ms while the group is idle. Those and the log have their own line in a node's loop, so they wait behind no requests. Votes and answers likewise go before new payments and questions.
+
+| a leader loses its place if | who notices | what follows |
+|---|---|---|
+| it is silent for 300 ms | each follower | They stand one at a time, in the operator's order, and the first has its pre-votes by then. One whose machine is slow stands last. |
+| its log is far later than theirs would be | three followers | They *evict* it. This finds bad links and disks. |
+| its machine is slow, and it is busy | the leader | It *hands over* to a quicker follower, and is not handed the lead again while it is slow. |
+| it fails its callers, as when a firewall drops one kind of request | half of the coordinators, or three sites' validators | It hands over. So does a coordinator that waits in vain. |
+| it has no majority, or commits nothing | the leader | It steps down. |
+| it is stopping, lacks files or loses packets, or the preferred site has long been well | the leader | It hands over. |
+
+**A busy leader is not a slow one.** Every replica times one fixed piece of work, and measures what share of a core it gets when it wants one. A replica is slow if most of its peers are 1.3 times as quick, on machines that have cores to spare.
+
+**Load is no fault.** While payments queue at a coordinator, a leader that carries more than the usual load may be late, lose packets, or be blamed for 2 s. Its heartbeats must still get through.
+None returns to the preferred site meanwhile. Busy spread leaders return together, once a minute.
+
+A site that has failed as the leader stands last for 30 s, and until one of its large frames has arrived. Nobody asks whose fault it is: at most two sites are faulty, so a few moves reach a sound one. If they do not help, each leader is kept for 2 s. Amid a backlog, the third is kept for 4 s though it is late or blamed, and that doubles up to 16 s.
+If all links or disks are slow, or all hosts keep stopping, the timeouts grow. Package [`leadership`](../internal/replica/leadership) has the exact rules.
+
+A follower relays their traffic if only it can reach the leader. If no majority of a group answers, a validator says "try again", and the provider's client [turns to other sites](../docs/protocol.md).

@@ -41,3 +41,15 @@ The new host first waited only 300 ms to hear its peers. The old host often lear
 
 When a node's map puts the new host in service, its connections to that host are opened again under the other name. If two sites are down just
 then, commits pause for a few round trips. We have not measured that.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+1. The new process fetches the replica's state, and follows the log without a vote. If the old host is dead, the state comes from the other sites, which needs three healthy replicas. You can still call the job off.
+2. Once it has caught up and the other four replicas are healthy, the old replica hands over any leadership, and the group swaps the two. A shard is not swapped onto a host whose lower memory limit it would fill beyond 85%.
+   From here on, the job can be called off only if this step has lasted ten seconds, the new host does not answer, and the group can do without it.
+3. The map gives the node its new address. Its peers refuse the old host's certificate from then on, and the old process stops.
+
+Without `--generation`, `kestrel node` starts the old process, or the new one if the old is running and you gave no `--data`.
+If [payments wait](../docs/operating.md) after reboots during a move, `kestrel vouch --site` speaks for both hosts, even if the status calls their site away.

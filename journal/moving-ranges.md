@@ -116,3 +116,14 @@ confirmed payments into "rejected" (finding 28). Checking the hints in the map w
 
 A range of a million coins did not fit one frame, and no audit finished. A range over 4 MiB is now read in pieces, chosen by one
 byte of the hash. An offset would not do, because the order of a range changes between two reads.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+If you call `add-shard` off, the coins move back and the new shards are removed. That is refused while a shard that would take coins back could not lose two sites.
+
+When coordinators are added, the outcomes of past payments stay where they are. The new groups take their share of the payments that expire more than
+an admission window (five minutes by default) from now, so the load shifts during the minutes after the job ends. The
+job cannot run beside one that adds or drains shards. It can be called off only until the new groups have started, and **a
+coordinator can never be removed.** If leaders are `spread`, the older groups are still led where they were, so some payments then travel further than they need to.

@@ -68,3 +68,24 @@ Files are read side by side, but each by one core, and twice. The first reading 
 
 At f496aaf8, on a quiet machine of 32 threads, 100 million coins and 102 million payments were built in 239.4 s and fetched in 26.0 s. A tenth of each took 14.6 and 2.9 s.
 These are single runs with no claims. Ten times the input took fifteen times as long, and we have not found why.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+| the plan says | do this |
+|---|---|
+| a log may lack its end | Get the claims of every provider that it names, since the time that it gives. It also names one whose file begins too late, was written before the nodes were retired, or does not say. It cannot know that a provider has left out a whole wallet. A payee lacks the bytes, so a silent provider takes its customers' payments back. |
+| replicas have lost their anchors | If their disks never went back to a snapshot, add `--vouch SITES`. |
+| a claim is redone only if you choose it | Ask the providers, or for an order the issuer, whether it was confirmed. If so, add `--choose ID`. No build leaves out a change of issuer that is claimed as confirmed. |
+| claims are redone on their providers' word | Read them. The logs can neither prove nor refute these, so a false one can revive a payment that was rejected in the lost seconds. |
+| payments rest on one replica's word | If that host may be stolen, add `--distrust NODE`. |
+| the cluster's time was ahead of the backup's clock | A backup of 1bac1a95, or one that had heard fewer than three sites since it started, does not say which was wrong. Look at the clock of the backup's host, and add `--backup-clock-behind 30m`, or `0s` if that was right. |
+| a build is refused | Retire or destroy three replicas of each group that it lists. |
+
+`fetch --host` fetches one at a time. Only one bundle ever gets a replica's state; fetched again, it is empty and copies its peers'. With `--archive DIR`, old outcomes go to folders in `DIR`, which the coordinators' hosts need at that path. For an archive in S3 they travel in the bundles, and move once the nodes run.
+
+The cluster's time starts one admission window after the build, so that no older payment can settle. Each coordinator waits until its own host's clock has reached that, so no deadline passes early. One that falls in the outage has passed.
+If anything may be lost, a payment of that time which the ledger lacks is rejected with `REASON_LOST_IN_RESTORE`, and not as expired.
+
+An unanswered payment is redone only if the logs prove it, or a confirmed one spent its output.

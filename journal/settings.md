@@ -45,3 +45,15 @@ The verdicts are from reading the code, unless a test or a plan of the independe
 
 For the memory limit we also weighed a field in the heartbeat, and a new message between a shard's replicas. Heartbeats are too large already, and a limit changes only at a restart,
 so reading the peers' reports every ten seconds is enough and changes no format.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+The retention period counts from a payment's expiry, and must be at least seven days. A cluster of bccdaaf2 deletes nothing from its upgrade until `upgrade finalise`. An older outcome is deleted at all five sites, for good, and its
+payment is answered "too old to say". So choose a period longer than any provider waits before it asks.
+Before `upgrade finalise`, each new leader counts the period afresh.
+Outcomes are kept longer by any time in which their coordinator had no leader, or its leader could not reach the map, and by as much as [the agreed time was ahead](../docs/protocol.md) when they were made.
+
+A longer period takes effect at once. A shorter one is a job that first waits for a day, whatever any clock is set to. That day is counted in hours, and only while the map has a majority.
+Calling the job off, or setting another period, ends it. To rehearse this quickly, found a trial with `kestrel init --trial-day-seconds 2`.

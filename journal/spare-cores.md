@@ -63,3 +63,10 @@ These are shares of profiles from real machines with IFMA: `retail` at 750,000 a
 
 **We found nothing here worth a change.** The largest single waste in `retail` is three misses of the cache for each answer, which are 4%, or 0.7 µs. Fetching two of them ahead would save about half of that, and was not built.
 `phones` takes over 0.7 of a core, so its validators leave their one thread, and each hand-over wakes a core. Its small calls are [the streams' to take](look-ups.md#what-stands-in-the-way).
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+Within the cluster only the validator waits, for one *batch interval* of about 40 ms. That is 20 ms under a load that pays for twice as many batches, or if there are at most ten shards, half of its machine is idle, and no coordinator has a lasting backlog. After a quiet spell it does not wait at all.
+Validators time their batches to reach the coordinators together ([`coordinator/arrivals.go`](../internal/coordinator/arrivals.go)), so that a shard can log all coordinators' Prepares as one entry.

@@ -67,3 +67,16 @@ In the last three runs one checker cost at most 48 ms, against an aim of 150, an
 - Validator and checker share their code, so one bug in it fools both.
 - A stolen validator can ignore its providers' limits and rations. Coordinators count each validator's dust, and refuse none.
 - A stolen replica can still make money. An audit shows it, unless the thief leads a coordinator and hides it among orders that it decides.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+- A validator asks its own site's checkers first, and then the other sites'. A checker that dies or hangs delays a payment, and fails none. One that is much slower than others loses its work.
+  With no checker left, providers are told to try again.
+- A stamp's key is derived from the checker's credential, and ends when that is revoked.
+
+A thief with `coin.key` and about 2^64 hashes can make two payments of its own share the short id, or *tag*, by which a coordinator knows them. From level 2 an outcome also holds the rest of the id, so the second is told to try again, and may expire.
+An outcome from before `upgrade finalise`, or its first 30 seconds, lacks that. If one such payment settled, both are called confirmed, though a payee who looks its coin up is not fooled.
+
+In a cluster that had no checkers, `add-checker` waits until validators at three sites have reached one at their own site, and then makes coordinators require stamps.

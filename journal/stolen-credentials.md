@@ -54,3 +54,22 @@ Reading each kind of message for the same weakness, and then trying them with ex
 Each of the other numbers in a follower's heartbeat and acknowledgement was tried too, and did no lasting harm. The
 messages of elections and of fetching files were not tried. Forged log entries are beyond this rule: Raft believes
 whoever claims to lead, and only signed votes would change that.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+**A revoked credential is refused at every port.** The Go client takes a list of validators only from three sites, and checks it against
+a [roll](../docs/protocol.md) that three of the map's replicas signed, so two revoked validators cannot fool it.
+A revocation ends open connections and waiting calls, and so does a certificate's expiry. The command confirms it once three sites have saved it outside the map.
+
+- A node that hears neither the command nor any other node cannot know of it. The command names those that it could not reach.
+- After [a founding of the map that failed](../docs/changing.md), some nodes cannot save later revocations until `refound-map` is run again. They learn of those again at each start, from two other sites' admin ports.
+- A [restore](../docs/restore.md) keeps only the revocations that reached the backup, or a node that was retired.
+- A renewed node's old certificate has the new one's serial, and stays good until the node is revoked.
+
+An audit shows a stolen coordinator's mint with a former issuer's keys, once any later issuer's order, or the succession itself, has settled at level 2. That lapses if the former issuer returns, and after a restore until the next order.
+
+Our tests do not forge elections or the fetching of files, and of changes to the cluster only a move's number is protected in this way, from level 2.
+
+A stolen validator can also ignore providers' limits, and keep an idle group changing its leader. A stolen coordinator or shard can tell validators false outcomes, or answer look-ups falsely.

@@ -57,3 +57,14 @@ The simulator then found two stalls, and we added one rule and changed another.
 
 The first rule never came into play in `late-return`, `outage` and `one-port` at four fifths of capacity: with it taken out, two seeds of each gave the same traces.
 With the second, the longest doubt in those runs went from 66, 160 and 12 s to 73, 169 and 15 s. At half of capacity, over five seeds, that of `outage` went from 37.8 to 35.5 s.
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+`/healthz` says that the node's main loop is running. A replica is ready when it has caught up, votes, has all its files and knows of no damage.
+A follower stops being ready while an entry has waited three seconds to be saved or applied, as when its disk hangs. In an idle group only the test payments of `kestrel status` and the console bring that to light.
+
+A validator is ready once it has found the leader of every coordinator, and a checker. It stays ready when a group
+loses its majority, or when it is itself cut off. Otherwise one stopped group would fail every validator's
+health check, and acting on that would stop all payments. So use `kestrel status` to judge whether payments settle.

@@ -131,3 +131,14 @@ The last of those came from a sweep of about 4,700 runs, of which 2 failed. A la
 The story flips numbers and flags. It leaves out pointers, the lengths of slices, and what is in Go's maps. A value is unguarded from when
 it is decoded until its sum is taken, in the same turn of the node's loop. A shard's locks have one parity bit each, so two flips in
 the same lock go unnoticed until the next digest. A second copy would double the dearest part of a vote. A validator is no replica, and got its guards later ([bug 99](bugs/99-flipped-bit-at-a-validator.md)).
+
+## Details from the manual
+
+These were moved here when [the manual was shortened](a-shorter-manual.md), and describe a4a3336f.
+
+A shard's follower applies an entry of payments as soon as it has saved it, and undoes it if another is committed in its place ([`replica/ahead.go`](../internal/replica/ahead.go)). Its checksum then names the term, and usually reaches the leader before a majority has saved the entry.
+Other entries wait for their commit. A witness learns of that early, from what two other replicas have saved ([`earlycommit.go`](../internal/replica/consensus/earlycommit.go)).
+
+Questions about outcomes go through the log, so that their answers have a witness too, and only leaders answer them. A leader repeats only its own latest confirmations without that. Under load the questions share the payments' entries.
+A look-up's coins stay out of the log. The validator sends them to the shard's leader and to one follower, usually its own site's, and the log only names the look-up. Each reads its own set after that entry, and the validator compares their words
+([`shard/reading.go`](../internal/shard/reading.go)). If they differ, or no follower answers, the coins go through the log like other questions.
