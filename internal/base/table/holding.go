@@ -193,30 +193,34 @@ func (t *Table[R]) reindexHoldings(p *part) {
 	}
 }
 
-// KeepAll frees the records of a holding from one up to another, all of which it holds. Locked ones are then gone for good, and staged ones stay.
-func (t *Table[R]) KeepAll(h *Holding[R], from, to int) {
+// KeepEach frees some records of a holding, all of which it holds. Locked ones are then gone for good, and staged ones stay.
+// The cache misses of one call overlap, so a call for many is several times as quick as a call for each.
+func (t *Table[R]) KeepEach(h *Holding[R], indexes []uint32) {
 	now, next := &t.scratch()[0].addresses, &t.scratch()[1].addresses
-	entries := t.locate(now, h.places[from:to])
-	for from < to { // each stride's entries arrive while the one before is freed
-		following := t.locate(next, h.places[from+len(entries):to])
-		t.expect(t.free(h, from, entries))
-		from, entries, now, next = from+len(entries), following, next, now
+	entries := t.locate(now, h, indexes)
+	for len(indexes) > 0 { // each stride's entries arrive while the one before is freed
+		following := t.locate(next, h, indexes[len(entries):])
+		t.expect(t.free(h, indexes, entries))
+		indexes, entries, now, next = indexes[len(entries):], following, next, now
 	}
 }
 
-// Free ends the hold on one record, as [Table.KeepAll] does. The caller may then undo the change, unless it returns false for damage.
+// Free ends the hold on one record, as [Table.KeepEach] does. The caller may then undo the change, unless it returns false for damage.
 func (t *Table[R]) Free(h *Holding[R], i int) bool {
-	intact := h.intact(i)
-	return t.expect(t.free(h, i, t.locate(&t.scratch()[0].addresses, h.places[i:i+1])) && intact)
+	intact, one := h.intact(i), []uint32{uint32(i)}
+	return t.expect(t.free(h, one, t.locate(&t.scratch()[0].addresses, h, one)) && intact)
 }
 
 // noEntry stands in for the entry at a place that has changed in memory, and is never written.
 var noEntry entry
 
-// locate starts to fetch the entries at the first of some places, and returns their addresses.
-func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, places []place) (entries []unsafe.Pointer) {
-	parts, pool := t.parts, t.pool
-	places = places[:min(hot.Stride, len(places))]
+// locate starts to fetch the entries of the first of some held records, and returns their addresses.
+func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, h *Holding[R], indexes []uint32) (entries []unsafe.Pointer) {
+	var gathered [hot.Stride]place
+	parts, pool, places := t.parts, t.pool, gathered[:min(hot.Stride, len(indexes))]
+	for i := range places {
+		places[i] = h.places[indexes[i]]
+	}
 	if entries = room[:len(places)]; !t.listsAreCached() {
 		for i, at := range places {
 			entries[i] = unsafe.Pointer(&parts[at.part()&(len(parts)-1)])
@@ -238,10 +242,12 @@ func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, places []place) 
 	return entries
 }
 
-// free ends the holds on some records, from one on, and reports whether all their entries were as the holding had left them.
-func (t *Table[R]) free(h *Holding[R], from int, entries []unsafe.Pointer) (sound bool) {
-	places, parts, state, sound := h.places[from:][:len(entries)], t.parts, h.state, true
-	for i, at := range places {
+// free ends the holds on the first of some records, and reports whether all their entries were as the holding had left them.
+func (t *Table[R]) free(h *Holding[R], indexes []uint32, entries []unsafe.Pointer) (sound bool) {
+	places, parts, state, sound := h.places, t.parts, h.state, true
+	for i, index := range indexes[:len(entries)] {
+		at := places[index]
+		places[index] = 0
 		switch e := (*entry)(entries[i]); {
 		case e.state() != state || bits.OnesCount32(uint32(*e))&1 != 0 || *e == 0:
 			sound = false
@@ -250,12 +256,11 @@ func (t *Table[R]) free(h *Holding[R], from int, entries []unsafe.Pointer) (soun
 		default:
 			p := &parts[at.part()]
 			if *e, p.locks = 0, p.locks-1; at&displaced != 0 {
-				if key := Key(&h.records[from+i]); t.expect(at&checkMask == checkOf(key)) {
+				if key := Key(&h.records[index]); t.expect(at&checkMask == checkOf(key)) {
 					p.index.countPassed(&t.pool, key, at.bucket(), -1)
 				}
 			}
 		}
 	}
-	clear(places)
 	return sound
 }

@@ -85,8 +85,8 @@ func (s *Set) journalStaged(failed []*protocol.Hash, h *Holding, from, to int) [
 	return failed
 }
 
-// Keep frees the coins of a holding from one up to another, all of which it holds, and lets their change stand.
-func (s *Set) Keep(h *Holding, from, to int) { s.coins.KeepAll(h, from, to) }
+// Keep frees some coins of a holding, all of which it holds, and lets their change stand.
+func (s *Set) Keep(h *Holding, indexes []uint32) { s.coins.KeepEach(h, indexes) }
 
 // Unlock puts a locked coin back. It fails only if memory has changed.
 func (s *Set) Unlock(h *Holding, i int) bool { return s.coins.Free(h, i) && s.Add(&h.Records()[i]) }
