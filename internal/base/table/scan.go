@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"unsafe"
+
+	"kestrel.example/kestrel/internal/base/hot"
 )
 
 // This file checks and copies a part, a slice at a time, since a large one would hold up its caller for too long.
@@ -41,12 +43,17 @@ func (t *Table[R]) ScanChanges(part int, add func(records []R), erase func(recor
 func (t *Table[R]) Advance(s *Scan[R], most int) (read int, done, sound bool) {
 	p, sound := s.part, true
 	end := uint32(min(int(s.next)+min(most, maxPartRecords), int(max(p.end, s.next))))
+	var room [pageBytes / 16]uint64
 	for first, run := range t.runsBetween(p, s.next, end) {
-		s.digest += digestOf(run)
+		t.fetchPageAfter(p, first)
+		keys := keysOf(run, room[:])
+		s.digest += sumOf(keys)
 		if read += len(run); s.write != nil {
 			s.write(first, run)
 		} else {
-			sound = t.finds(first, run) && sound
+			for at := 0; at < len(run); at += hot.Stride {
+				sound = t.finds(p, first+uint32(at), run[at:min(at+hot.Stride, len(run))], keys[at:]) && sound
+			}
 		}
 	}
 	s.next, p.scanned, done = end, max(p.scanned, end), end >= p.end
@@ -62,6 +69,13 @@ func (t *Table[R]) Advance(s *Scan[R], most int) (read int, done, sound bool) {
 	return read, done, sound
 }
 
+// fetchPageAfter starts to fetch the next page of records, which the processor cannot guess.
+func (t *Table[R]) fetchPageAfter(p *part, position uint32) {
+	if next := int(position/t.pageRecords()) + 1; next < len(p.records) {
+		hot.FetchBytes((*[pageBytes]byte)(t.pool.at(p.records[next]))[:])
+	}
+}
+
 // End gives a scan up.
 func (t *Table[R]) End(s *Scan[R]) {
 	p := s.part
@@ -71,12 +85,22 @@ func (t *Table[R]) End(s *Scan[R]) {
 	}
 }
 
-// finds reports whether a search for each record of a run leads to its position.
-func (t *Table[R]) finds(first uint32, run []R) bool {
-	var positions [pageBytes / 16]uint32
-	t.FindAll(run, positions[:])
-	for i, position := range positions[:len(run)] {
-		if position != first+uint32(i) {
+// finds reports whether a search for each record of a run leads to its position. A search
+// whose first entry has that position would only compare the record with itself, so it ends there.
+func (t *Table[R]) finds(p *part, first uint32, run []R, keys []uint64) bool {
+	searches, pool := t.scratch()[0].all[:len(run)], t.pool
+	for i := range searches {
+		searches[i].part, searches[i].key = p, keys[i]
+		searches[i].aim(&pool)
+	}
+	fetchBuckets(searches)
+	t.compare(searches)
+	for i := range searches {
+		s, position := &searches[i], first+uint32(i)
+		if s.tagged != 0 && s.bucket[s.tagged.first()] == newEntry(s.tag, position, plain) && t.PartOf(&run[i]) == int(p.number) {
+			continue
+		}
+		if at, _ := t.Find(&run[i]); at != position {
 			return false
 		}
 	}
