@@ -990,3 +990,4 @@ Three readers who wrote none of these changes judged them.
 | `perform` of the narrow faults' stories | Its clock starts after a duty is set up. | As strict: only the new duty takes time to set up. |
 | `TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators` | It sees leaders by frames of any size, and checks that its fault hits one replica. | Stricter: more frames can show a move, and the load and waits are the same. |
 | `BenchmarkView` | It also takes the replies in `Effects.Local`, where those that follow a sort now go ([6801](bugs/6801-wrong-replica-sends-its-pieces.md)). | It has the same sizes, and asserts nothing. No check is lost. |
+| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | verdict: awaited |

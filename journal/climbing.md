@@ -181,6 +181,40 @@ The median machine was idle for 69% of the run. The last nodes were on machines 
 Two things at the large size are unknown, and forty machines showed neither trouble. Do `phones` and an audit under load hold in `init`'s layout, now that three causes are mended?
 And do twenty coordinators, whose loops are half as full as ten's, shorten the step from idle and the faults? One short run of each decides what the last long run uses.
 
+### `phones` and an audit: ba8cb13d
+
+There were a hundred servers, thirty generators and 200 providers. The hosts took 78 of the servers' 800 cores. Our first start was lost to a wrong flag in our own script, and the record of the generator that ran the audit was lost when we stopped it.
+No answer was wrong, but **the run did not hold, and its audit did not finish.** One generator was on a machine that lost 40% of its time, and ran up to 15 s late. These figures are of two others.
+
+| seconds | what happened | payments' p50, ms | a sale |
+|---|---|---|---|
+| 8 to 40 | no fault | about 315 | 560 to 690 ms |
+| 40 to 74 | an audit | about 375 | It took 1.3 s after 4 s, and 2.5 s after 8. Then more and more were given up. |
+| 74 to 80 | Up to three replicas fell behind, and payments were refused. | up to 2,800 | |
+| 80 to 100 | `two-sites`, beside that audit | 1,500 to 3,700 | nearly all given up |
+
+- **The audit took a shard's loop from 43% of a core to 84%,** on average over 27 replicas. Those on robbed machines fell behind.
+- **The look-ups collapsed in the client.** We first suspected the validators, which ask more replicas when one is late, and at last the log. But profiles showed a fifth less work on look-ups at both roles, and next to none in the log.
+  The client's window for questions grew only by answers that came within 300 ms. A look-up took about 280, and the audit added 50. So it took a slow cluster for a full link.
+  Validators now say how long they held a question, and the client leaves that time out.
+
+### Twenty coordinators
+
+The same machines then ran `retail` from one provider for 90 s, with twenty coordinators. The hosts took only 53 cores, and the machines' memory had been touched before, so the gain is not all the coordinators'.
+The figures are of 29 of the 30 generators, and we did not wait for the closing audit. No answer was wrong.
+
+| | ten coordinators, [above](#a-hundred-machines-again) | twenty |
+|---|---|---|
+| p50; p99, ms | 320; 1,587 | 302; 733 |
+| the step from idle | 6.4 s | 1.8 s |
+| `robbed-some` | 2.77 s | 1.04 s |
+| `two-sites` | 3.04 s | 2.06 s, and 105 payments took over 2 s |
+| server CPU, µs | 107, with two sites' loading | 96 |
+| a coordinator's leader; a follower, in cores | 0.9 to 1.2; 0.1 to 0.17 | 0.4 to 0.7; 0.08 to 0.15 |
+
+We had expected twice the frames between coordinators and shards to cost more than they gained. `init` now gives a coordinator 50,000 a second when leaders are spread.
+Its sums count 0.15 cores for an idle coordinator, where they counted 0.3, which these figures show to be too much. Once two sites are lost, up to three of a host's five coordinators may lead.
+
 ## On one quiet machine
 
 c592c7cf and 1952eb96 took turns, three times each, with `payday` at 170,000 a second. [The performance page](../docs/performance.md#results) has the runs. The p50 was about 179 ms against 245 to 285, and the p99 about 267 against 490 to 534, where the aims are 140 and 220.

@@ -14,7 +14,7 @@ The second is from 32 older EPYC threads at 170,000, which were over half full, 
 |---|---|---|---|
 | validator | 7.0 to 8.8 | 29 to 30 | 15 and 21, and 0.3 cores |
 | checker | 4.6 to 5.5 | 25 to 26 | 8 and 14, and 0.1 cores |
-| coordinator's leader | 2.9 | not timed apart | 6, and 0.3 cores |
+| coordinator's leader | 2.9 | not timed apart | 6, and 0.3 cores, [which is now 0.15](climbing.md#twenty-coordinators) |
 | shard's leader | 2.5 | not timed apart | 6, and 0.3 cores |
 
 On separate machines the kernel and the network added about 3 µs to each node, and `init` still allows for that.

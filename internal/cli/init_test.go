@@ -139,7 +139,7 @@ func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 	if err := execute(t.Context(), "", &out, strings.Fields(line+sized)...); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 20 cores, 57 GiB of memory and 506 Mbit/s", "up to 529 GB"} {
+	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 19 cores, 57 GiB of memory and 506 Mbit/s", "up to 529 GB"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("init did not say %q, but:\n%s", want, &out)
 		}

@@ -17,7 +17,7 @@ func TestTheLargeSizeFitsTwentyHostsAtEachSite(t *testing.T) {
 	for name, hosts := range map[string][]Host{"a trial": hostsAtEachSite(20), "production": KeepHostsForCheckers(hostsAtEachSite(20))} {
 		need.ShardMemoryBytes = need.ShardMemory(protocol.Layout{}, leaders, hosts)
 		layout, hosts, err := need.Fit(protocol.Layout{}, leaders, hosts)
-		if err != nil || layout.Shards != 16 || layout.Validators != 16 || layout.Coordinators != 10 {
+		if err != nil || layout.Shards != 16 || layout.Validators != 16 || layout.Coordinators != 20 {
 			t.Fatalf("%s: %+v, with error %v", name, layout, err)
 		}
 		nodes, err := leaders.Place(layout, hosts, DefaultBasePort)
@@ -35,16 +35,20 @@ func TestTheLargeSizeFitsTwentyHostsAtEachSite(t *testing.T) {
 			}
 		}
 		for lost := range protocol.Sites*protocol.Sites + 1 {
-			gone, led := protocol.SetOf(protocol.Site(lost/protocol.Sites), protocol.Site(lost%protocol.Sites)), map[string]protocol.Node{}
+			gone, led := protocol.SetOf(protocol.Site(lost/protocol.Sites), protocol.Site(lost%protocol.Sites)), map[string][]protocol.Node{}
 			if lost == protocol.Sites*protocol.Sites {
 				gone = 0
 			}
 			for _, node := range layout.Nodes(protocol.Coordinator, protocol.Shard) {
 				if ranking := leaders.RankingOf(layout, node); slices.DeleteFunc(ranking[:], gone.Has)[0] == node.Site {
-					if other, taken := led[nodes[node].Host]; taken {
-						t.Errorf("%s: without sites %05b, one host leads both %s and %s", name, gone, other, node)
+					// Once sites are lost, more coordinators lead at another than it has hosts for them.
+					host, most := nodes[node].Host, 1
+					if node.Role == protocol.Coordinator {
+						most += gone.Len()
 					}
-					led[nodes[node].Host] = node
+					if led[host] = append(led[host], node); len(led[host]) > most {
+						t.Errorf("%s: without sites %05b, one host leads %v", name, gone, led[host])
+					}
 				}
 			}
 		}

@@ -40,7 +40,7 @@ type cost struct {
 var costs = map[protocol.Role]cost{
 	protocol.Validator:   {0.3, 21, 15, 0.3},
 	protocol.Checker:     {0.1, 14, 8, 0},
-	protocol.Coordinator: {0.3, 6, 6, 0},
+	protocol.Coordinator: {0.15, 6, 6, 0},
 	protocol.Shard:       {0.3, 6, 6, 0.4},
 	protocol.Map:         {0.02, 0, 0, 0},
 }
@@ -51,6 +51,10 @@ var sentBytes = map[Placement]float64{Gathered: 680, Spread: 260}
 // CoordinatorRate and ShardRate are the most payments a second for each group, however large the hosts. A replica's logic runs
 // on one goroutine, and these take under half of its time, so a backlog soon clears and a machine that has half its time keeps up.
 const CoordinatorRate, ShardRate = 150_000, 200_000
+
+// spreadCoordinatorRate is what [Need.Layout] gives each coordinator if leaders are spread. Such a cluster is large, so a leader also hears
+// dozens of validators and shards, and a slow one delays a large part of its site's payments; see journal/climbing.md.
+const spreadCoordinatorRate = 50_000
 
 // UsualSiteMbit is the most that gathered leaders may need of a site's link whose speed is not known.
 const UsualSiteMbit = 5000
@@ -122,6 +126,7 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	}
 	coordinators := n.groups(protocol.Coordinator)
 	if leaders.Placement == Spread {
+		coordinators = max(coordinators, roundUp(float64(n.PaymentsPerSecond)/spreadCoordinatorRate))
 		coordinators = protocol.Sites * roundUp(float64(coordinators)/protocol.Sites)
 	}
 	shardsForCoins := roundUp(float64(n.Coins) * coinBytes / coinsShare / float64(shardRoom))
