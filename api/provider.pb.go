@@ -1286,7 +1286,9 @@ type LookUp struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	LookUp uint64                 `protobuf:"varint,1,opt,name=look_up,json=lookUp,proto3" json:"look_up,omitempty"`
 	// One for each coin, in order.
-	States        []CoinState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	States []CoinState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
+	// How long the cluster took to answer. The rest of the wait was on the provider's link, so a client can tell whether that is full.
+	HeldMillis    uint32 `protobuf:"varint,3,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *LookUp) GetStates() []CoinState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *LookUp) GetHeldMillis() uint32 {
+	if x != nil {
+		return x.HeldMillis
+	}
+	return 0
 }
 
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
@@ -1597,7 +1606,9 @@ type OutcomesResponse struct {
 	// In place of outcomes, if the references were packed.
 	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
 	// The validator takes packed_refs and packed_coins. One that has gone back to an earlier release answers neither, so count the answers.
-	TakesPacked   bool `protobuf:"varint,3,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
+	TakesPacked bool `protobuf:"varint,3,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
+	// As in LookUp, if the references were packed.
+	HeldMillis    uint32 `protobuf:"varint,4,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1662,13 @@ func (x *OutcomesResponse) GetTakesPacked() bool {
 		return x.TakesPacked
 	}
 	return false
+}
+
+func (x *OutcomesResponse) GetHeldMillis() uint32 {
+	if x != nil {
+		return x.HeldMillis
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -1851,7 +1869,9 @@ type CoinsResponse struct {
 	// One for each coin, in order.
 	States []CoinState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kestrel.v1.CoinState" json:"states,omitempty"`
 	// The validator takes packed_refs and packed_coins.
-	TakesPacked   bool `protobuf:"varint,2,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
+	TakesPacked bool `protobuf:"varint,2,opt,name=takes_packed,json=takesPacked,proto3" json:"takes_packed,omitempty"`
+	// As in LookUp, if the coins were packed.
+	HeldMillis    uint32 `protobuf:"varint,3,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,6 +1918,13 @@ func (x *CoinsResponse) GetTakesPacked() bool {
 		return x.TakesPacked
 	}
 	return false
+}
+
+func (x *CoinsResponse) GetHeldMillis() uint32 {
+	if x != nil {
+		return x.HeldMillis
+	}
+	return 0
 }
 
 type ProofsRequest struct {
@@ -2499,10 +2526,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x14\n" +
 	"\x05coins\x18\n" +
 	" \x01(\fR\x05coins\x12\x17\n" +
-	"\alook_up\x18\v \x01(\x04R\x06lookUp\"P\n" +
+	"\alook_up\x18\v \x01(\x04R\x06lookUp\"q\n" +
 	"\x06LookUp\x12\x17\n" +
 	"\alook_up\x18\x01 \x01(\x04R\x06lookUp\x12-\n" +
-	"\x06states\x18\x02 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\"\xa7\x03\n" +
+	"\x06states\x18\x02 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\x12\x1f\n" +
+	"\vheld_millis\x18\x03 \x01(\rR\n" +
+	"heldMillis\"\xa7\x03\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
@@ -2528,11 +2557,13 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x0fOutcomesRequest\x12#\n" +
 	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\x12\x1f\n" +
 	"\vpacked_refs\x18\x02 \x01(\fR\n" +
-	"packedRefs\"\x94\x01\n" +
+	"packedRefs\"\xb5\x01\n" +
 	"\x10OutcomesResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12!\n" +
-	"\ftakes_packed\x18\x03 \x01(\bR\vtakesPacked\"a\n" +
+	"\ftakes_packed\x18\x03 \x01(\bR\vtakesPacked\x12\x1f\n" +
+	"\vheld_millis\x18\x04 \x01(\rR\n" +
+	"heldMillis\"a\n" +
 	"\aOutcome\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xc5\x01\n" +
@@ -2548,10 +2579,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\f_key_version\"Y\n" +
 	"\fCoinsRequest\x12&\n" +
 	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\x12!\n" +
-	"\fpacked_coins\x18\x02 \x01(\fR\vpackedCoins\"a\n" +
+	"\fpacked_coins\x18\x02 \x01(\fR\vpackedCoins\"\x82\x01\n" +
 	"\rCoinsResponse\x12-\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\x12!\n" +
-	"\ftakes_packed\x18\x02 \x01(\bR\vtakesPacked\"4\n" +
+	"\ftakes_packed\x18\x02 \x01(\bR\vtakesPacked\x12\x1f\n" +
+	"\vheld_millis\x18\x03 \x01(\rR\n" +
+	"heldMillis\"4\n" +
 	"\rProofsRequest\x12#\n" +
 	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\";\n" +
 	"\x0eProofsResponse\x12)\n" +

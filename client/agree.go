@@ -232,7 +232,7 @@ func askSite[T any](ctx context.Context, c *Client, site []validator, bytes int,
 	left <- struct{}{}
 	for _, i := range c.orderOf(len(site)) {
 		asked := c.now()
-		if answer, err = question(ctx, site[i]); err == nil {
+		if answer, err = question(turn.within(ctx), site[i]); err == nil {
 			c.agreement.noteAnswer(c.now() - asked)
 		}
 		if !unreachable(err) {

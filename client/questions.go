@@ -36,6 +36,7 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 			return nil, err
 		}
 		c.packers.Store(v.address, response.Msg.TakesPacked)
+		noteHeld(ctx, response.Msg.HeldMillis)
 		reasons := response.Msg.Reasons
 		for _, outcome := range response.Msg.Outcomes {
 			reasons = append(reasons, outcome.Reason)
@@ -70,6 +71,7 @@ func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinSt
 			return nil, err
 		}
 		c.packers.Store(v.address, response.Msg.TakesPacked)
+		noteHeld(ctx, response.Msg.HeldMillis)
 		return response.Msg.States, nil
 	})
 }

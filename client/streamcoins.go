@@ -33,11 +33,11 @@ type streamLookUps struct {
 
 	mu      sync.Mutex
 	last    uint64
-	waiting map[uint64]chan []api.CoinState
+	waiting map[uint64]chan *api.LookUp
 }
 
 func newStreamLookUps(giver string, ended <-chan struct{}) *streamLookUps {
-	return &streamLookUps{giver: giver, messages: make(chan *api.SubmitStreamRequest), ended: ended, waiting: map[uint64]chan []api.CoinState{}}
+	return &streamLookUps{giver: giver, messages: make(chan *api.SubmitStreamRequest), ended: ended, waiting: map[uint64]chan *api.LookUp{}}
 }
 
 // lookUps returns those of the validator's first stream, or nil if none can take any.
@@ -50,7 +50,7 @@ func (v validator) lookUps() *streamLookUps {
 
 // ask is as a call of Coins through a [notingGiver].
 func (s *streamLookUps) ask(ctx context.Context, packed []byte) ([]api.CoinState, error) {
-	answer := make(chan []api.CoinState, 1)
+	answer := make(chan *api.LookUp, 1)
 	s.mu.Lock()
 	s.last++
 	message := &api.SubmitStreamRequest{Coins: packed, LookUp: s.last}
@@ -60,9 +60,10 @@ func (s *streamLookUps) ask(ctx context.Context, packed []byte) ([]api.CoinState
 	for writer := s.messages; ; writer = nil {
 		select {
 		case writer <- message:
-		case states := <-answer:
+		case l := <-answer:
 			noteGiver(ctx, s.giver)
-			return states, nil
+			noteHeld(ctx, l.HeldMillis)
+			return l.States, nil
 		case <-s.ended:
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the stream has ended"))
 		case <-ctx.Done():
@@ -72,7 +73,7 @@ func (s *streamLookUps) ask(ctx context.Context, packed []byte) ([]api.CoinState
 }
 
 // forget returns the channel of a look-up, or nil if nobody waits for it.
-func (s *streamLookUps) forget(lookUp uint64) chan []api.CoinState {
+func (s *streamLookUps) forget(lookUp uint64) chan *api.LookUp {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answer := s.waiting[lookUp]
@@ -84,7 +85,7 @@ func (s *streamLookUps) forget(lookUp uint64) chan []api.CoinState {
 func (s *streamLookUps) answer(lookUps []*api.LookUp) {
 	for _, l := range lookUps {
 		if answer := s.forget(l.LookUp); answer != nil {
-			answer <- l.States
+			answer <- l
 		}
 	}
 }

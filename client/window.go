@@ -20,6 +20,7 @@ const heldAtMost = timing.Failover
 
 // An answer within promptAnswer shows that the link had room for its question. The window is at least what such answers
 // have covered in the last answerMemory. That is longer, so the window grows until answers cease to be prompt.
+// The time for which a validator says that it held a question is left out of both, so a slow cluster is not taken for a full link.
 const (
 	promptAnswer = 3 * timing.RoundTrip
 	answerMemory = 5 * timing.RoundTrip
@@ -44,7 +45,8 @@ type turn struct {
 	bytes int
 	given chan struct{} // closed when the copy may be sent
 	left  time.Time
-	ends  *time.Timer // set while its bytes count
+	held  time.Duration // by the validator's word
+	ends  *time.Timer   // set while its bytes count
 }
 
 // come returns a channel that is closed once the turn has come. That of a nil turn never is.
@@ -53,6 +55,20 @@ func (t *turn) come() <-chan struct{} {
 		return nil
 	}
 	return t.given
+}
+
+type turnKey struct{}
+
+// within returns the context for the turn's call.
+func (t *turn) within(ctx context.Context) context.Context {
+	return context.WithValue(ctx, turnKey{}, t)
+}
+
+// noteHeld tells a call's turn how long the validator says that it held the question.
+func noteHeld(ctx context.Context, millis uint32) {
+	if t, found := ctx.Value(turnKey{}).(*turn); found {
+		t.held = time.Duration(millis) * time.Millisecond
+	}
 }
 
 // join asks for a turn to send so many bytes. With none, it comes at once.
@@ -81,9 +97,10 @@ func (w *questionWindow) end(ctx context.Context, t *turn, err error) {
 	if ctx.Err() != nil { // the bytes of a call that was cancelled may still be on the link
 		return
 	}
-	if err == nil && t.bytes > 0 && time.Since(t.left) <= promptAnswer {
+	took := time.Since(t.left)
+	if held := min(t.held, took, heldAtMost); err == nil && t.bytes > 0 && took-held <= promptAnswer {
 		w.mu.Lock()
-		w.answered += float64(t.bytes)
+		w.answered += float64(t.bytes) * (1 + held.Seconds()/answerMemory.Seconds())
 		w.mu.Unlock()
 	}
 	w.leave(t)

@@ -131,3 +131,29 @@ func TestAClientThatOnlyAsksGetsAllThatItsLinkCarries(t *testing.T) {
 		}
 	})
 }
+
+// On a hundred machines a look-up took 280 ms, and an audit added 50.
+func TestASlowClusterIsNotTakenForAFullLink(t *testing.T) {
+	for _, held := range []time.Duration{280 * time.Millisecond, 700 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const perSecond, seconds, link = 300, 8, 50 * time.Millisecond // calls of a hundred questions
+			c, began := fiveSites(t, 0), time.Now()
+			var asking sync.WaitGroup
+			for range perSecond * seconds {
+				asking.Go(func() {
+					err := askAbout(t.Context(), c, func(ctx context.Context, _ validator) error {
+						noteHeld(ctx, uint32(held.Milliseconds()))
+						return sleepFor(ctx, held+link)
+					})
+					if err != nil {
+						t.Error(err)
+					}
+				})
+				time.Sleep(time.Second / perSecond)
+			}
+			if asking.Wait(); time.Since(began) > seconds*time.Second+held+promptAnswer {
+				t.Errorf("%d seconds' questions, each held for %v, took %v", seconds, held, time.Since(began))
+			}
+		})
+	}
+}

@@ -34,13 +34,14 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 	if err != nil {
 		return nil, err
 	}
+	came := time.Now()
 	reasons, err := s.outcomesOf(ctx, refs)
 	if err != nil {
 		return nil, err
 	}
 	response := &api.OutcomesResponse{TakesPacked: true}
 	if len(r.Msg.PackedRefs) > 0 {
-		response.Reasons = reasons
+		response.Reasons, response.HeldMillis = reasons, millisSince(came)
 		return connect.NewResponse(response), nil
 	}
 	for _, reason := range reasons {
@@ -75,14 +76,20 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	if err != nil {
 		return nil, err
 	}
-	q, sum := coinQuestions{coins, newAnswers[api.CoinState](len(coins))}, sumOfCoins(coins)
+	q, sum, came := coinQuestions{coins, newAnswers[api.CoinState](len(coins))}, sumOfCoins(coins), time.Now()
 	states, err := await(ctx, s.Gateway, q, q.answers)
 	if err != nil {
 		return nil, err
 	}
 	sum.Check(sumOfCoins(coins))
-	return connect.NewResponse(&api.CoinsResponse{States: states, TakesPacked: true}), nil
+	response := &api.CoinsResponse{States: states, TakesPacked: true}
+	if len(r.Msg.PackedCoins) > 0 {
+		response.HeldMillis = millisSince(came)
+	}
+	return connect.NewResponse(response), nil
 }
+
+func millisSince(t time.Time) uint32 { return uint32(time.Since(t).Milliseconds()) }
 
 // parseEither reads a request's items, which are messages or else packed.
 func parseEither[Message, Value any](messages []Message, parse func(Message) (Value, error), packed []byte, unpack func([]byte) ([]Value, error)) ([]Value, error) {

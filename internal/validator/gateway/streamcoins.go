@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,6 +31,7 @@ type streamLookUp struct {
 	name  guard.Value[uint64]
 	sum   guard.Sum // of the coins
 	bytes int64
+	held  uint32 // ms, until its last answer came
 }
 
 // lookUp admits a message that has coins. The stream ends after an error.
@@ -45,7 +47,11 @@ func (g *Gateway) lookUp(call *call, own *intake.Flow, all *streamLookUps, messa
 		coinQuestions: coinQuestions{coins, newAnswers[api.CoinState](len(coins))},
 		name:          guard.Keep(message.LookUp), sum: sumOfCoins(coins), bytes: lookUpBytes + lookUpGrowth*int64(len(message.Coins)),
 	}
-	l.answers.ended = func() { all.noteAnswered(l) }
+	came := time.Now()
+	l.answers.ended = func() {
+		l.held = millisSince(came)
+		all.noteAnswered(l)
+	}
 	all.mu.Lock()
 	all.bytes += l.bytes
 	all.mu.Unlock()
@@ -72,7 +78,7 @@ func (all *streamLookUps) drainTo(r *api.SubmitStreamResponse) (states int, last
 	for r.LookUps = nil; len(all.answered) > 0 && states < api.MaxRequestItems; all.answered[0], all.answered = nil, all.answered[1:] {
 		l := all.answered[0]
 		l.sum.Check(sumOfCoins(l.coins))
-		r.LookUps = append(r.LookUps, &api.LookUp{LookUp: l.name.Get(), States: l.answers.all()})
+		r.LookUps = append(r.LookUps, &api.LookUp{LookUp: l.name.Get(), States: l.answers.all(), HeldMillis: l.held})
 		states, all.bytes = states+len(l.coins), all.bytes-l.bytes
 	}
 	if len(all.answered) > 0 {
