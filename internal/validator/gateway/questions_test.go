@@ -46,6 +46,44 @@ func TestPackedQuestionsGetTheSameAnswers(t *testing.T) {
 	}
 }
 
+func TestAnAnswerSaysHowLongItsQuestionWasHeld(t *testing.T) {
+	const hold = 50 * time.Millisecond
+	r := newRig(t)
+	p, provider := r.payment(), r.provider()
+	coin := p.Coin(p.ID(), 0)
+	for name, ask := range map[string]func() uint32{
+		"Outcomes": func() uint32 {
+			return must(provider.Outcomes(t.Context(), connect.NewRequest(&api.OutcomesRequest{PackedRefs: api.AppendRef(nil, p.Ref())}))).Msg.HeldMillis
+		},
+		"Coins": func() uint32 {
+			return must(provider.Coins(t.Context(), connect.NewRequest(&api.CoinsRequest{PackedCoins: coin.Append(nil)}))).Msg.HeldMillis
+		},
+		"a stream": func() uint32 {
+			stream := provider.SubmitStream(t.Context())
+			must(0, stream.Send(&api.SubmitStreamRequest{Coins: coin.Append(nil), LookUp: 1}))
+			must(0, stream.CloseRequest())
+			for {
+				if response := must(stream.Receive()); len(response.LookUps) > 0 {
+					return response.LookUps[0].HeldMillis
+				}
+			}
+		},
+	} {
+		r.core.mu.Lock()
+		go func() {
+			defer r.core.mu.Unlock()
+			for !r.core.asked.Swap(false) && !r.core.sought.Swap(false) {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(hold)
+		}()
+		began := time.Now()
+		if held := time.Duration(ask()) * time.Millisecond; held < hold || held > time.Since(began) {
+			t.Errorf("%s: it was held for %v, and took %v", name, held, time.Since(began))
+		}
+	}
+}
+
 // A slowCore answers nothing by itself.
 type slowCore struct {
 	*fakeCore

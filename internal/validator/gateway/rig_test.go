@@ -30,6 +30,7 @@ type fakeCore struct {
 
 	stalled  atomic.Bool
 	asked    atomic.Bool    // for an outcome
+	sought   atomic.Bool    // a coin
 	refusing [2]atomic.Bool // by coordinator
 	noCredit atomic.Bool
 	audits   chan audit.Result // an audit fails if this is empty
@@ -80,6 +81,7 @@ func (c *fakeCore) Advance(signed turn.Signed, reply func(turn.Answer)) {
 }
 
 func (c *fakeCore) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
+	c.sought.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, hash := range hashes {
