@@ -36,6 +36,8 @@ func main() {
 	flag.BoolVar(&o.list, "list", false, "print the jobs with their usual costs, and run none")
 	// This lets later runs start the longest jobs first. It is off because it writes to the source tree. Use it after adding a slow test. See journal/ci.md.
 	flag.BoolVar(&o.record, "record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
+	// These three give an answer in minutes, and are off because they leave jobs out. Use --failed after a repair, and the others
+	// before a merge, as `.ci/run quick` does. See "Packing the cores" in journal/ci.md.
 	flag.BoolVar(&o.failed, "failed", false, "after a repair, run the jobs that failed in the latest whole run, with its seed")
 	flag.StringVar(&o.since, "since", "", "run only what the changes since this commit can touch")
 	flag.DurationVar(&o.limit, "for", 0, "run the nearest and cheapest jobs first, and start none that would end later than this")

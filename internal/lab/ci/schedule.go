@@ -38,6 +38,8 @@ const (
 	liveShare = 5.0 / 8
 	// A computing job gets a thread for each threadSeconds of its work, so that none is left to run alone at the end.
 	threadSeconds = 120
+	// No computing job counts for more than this share of the cores. A wide one may use few of its threads, and would keep the rest idle.
+	widestShare = 0.5
 	// A live job counts for at least startingCores until the load shows it, since starting a cluster takes about ten core-seconds.
 	startingCores = 1.5
 	// After that, one that mostly sleeps still counts for this much.
@@ -229,6 +231,9 @@ func (s *scheduler) isCrowdedFor(j *job) bool {
 func (s *scheduler) coresOf(j *job) float64 {
 	if at, started := s.started[j]; j.pool() == live && (!started || s.now-at < loadWindow) {
 		return max(j.cores, startingCores)
+	}
+	if j.lane == computing && j.step != "build" {
+		return min(j.cores, max(widestShare*float64(len(s.cpus)), 1))
 	}
 	return j.cores
 }

@@ -45,6 +45,13 @@ func TestSimulationsWaitUntilEveryBuildHasBegun(t *testing.T) {
 	}
 }
 
+func TestOneWideSimulationDoesNotHoldUpTheOthers(t *testing.T) {
+	got := play(t, 4, sized("wide", computing, 4, 100), sized("a", computing, 1, 30), sized("b", computing, 1, 20), sized("c", computing, 1, 10))
+	if want := "map[a:0 b:0 c:20 wide:0]"; fmt.Sprint(got) != want {
+		t.Errorf("the jobs began at %v, not at %v", got, want)
+	}
+}
+
 func TestAReplayGivesComputingJobsOnlyTheCoresThatAreLeft(t *testing.T) {
 	f := replay(machineOf(4), []*job{sized("cluster", live, 2, 100), sized("sums", computing, 4, 100), sized("timed", quiet, 4, 50)})
 	if got := []time.Duration{f.live, f.computing - f.live, f.all - f.computing}; slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool {
