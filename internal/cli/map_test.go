@@ -73,7 +73,20 @@ func (c changing) wantConfirmed(when string, payments []*money.Payment, within t
 	c.t.Helper()
 	if got := c.outcomes(payments, within); got["confirmed"] != len(payments) {
 		c.t.Errorf("%s: after %v, %d payments stand at %v", when, within, len(payments), got)
+		c.t.Logf("the nodes last said:\n%s\nand the status is:\n%s", c.latestLogLines(), c.statusText())
 	}
+}
+
+// latestLogLines merges the ends of the nodes' logs, which go when the test ends. Each line begins with its time.
+func (c changing) latestLogLines() string {
+	const most = 100
+	var lines []string
+	for _, node := range c.EveryNode() {
+		text, _ := os.ReadFile(c.LogPath(node)) // it only adorns a failure
+		lines = slices.AppendSeq(lines, strings.Lines(string(text)))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines[max(len(lines)-most, 0):], "")
 }
 
 func (c changing) statusText() string {
