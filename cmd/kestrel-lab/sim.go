@@ -74,9 +74,8 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.Uint8Var((*uint8)(&o.Level), "level", 0, "found the cluster at this level (default: the least that its nodes need)")
 	// This tries the change of formats beside every sort of fault. It is off because most clusters stay at one level. CI runs it; use it after a change to a format. See journal/level-3.md.
 	flags.BoolVar(&o.Finalise, "finalise", false, "raise the cluster to the newest level amid its faults")
-	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off, also in CI's
-	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
-	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
+	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds once took over two seconds. It is off because such a run
+	// costs more. CI's step "waits" has it on. Use it to judge a change to clients, failover or overload. See journal/ci.md.
 	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
 	// This tries a restore from the middle of every sort of fault.
 	// It is off because such a run does not check how a cluster heals. A long test runs it. Use it after a change to the restore, or to what a log means. See journal/restore.md.

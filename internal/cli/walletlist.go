@@ -92,7 +92,8 @@ A dry run finishes no pending payment. It counts those lines as not yet known, a
 	readList, paying := addListFormat(cmd), addPaying(cmd)
 	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
-	// This ends a list whose rest has been paid otherwise. It is off because it leaves lines unpaid. See journal/bugs/819-unfinished-list-holds-up-others.md.
+	// This ends a list whose rest has been paid otherwise. It is off because it leaves lines unpaid.
+	// Use it once such a list holds up another. See journal/bugs/819-unfinished-list-holds-up-others.md.
 	giveUp := cmd.Flags().Bool("give-up", false, "pay no more of an unfinished list, now or later, so that it holds up no other")
 	after := cmd.Flags().String("after", "", "the key of the last list whose outcome you know, if this one pays any of the same lines again")
 	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")

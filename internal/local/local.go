@@ -41,7 +41,8 @@ type Options struct {
 	Network wan.Network
 	// DelayLine has the network work on real packets. The program must have called [wan.EnterPrivateNetwork].
 	DelayLine bool
-	// DirectWithinSites makes that [cluster.DelayLineBetweenSites]. Leave it off if a fault may strike the network. See journal/rig-delay.md.
+	// DirectWithinSites makes that [cluster.DelayLineBetweenSites]. That takes about 4 ms off the typical wait. It is off because no fault
+	// can then strike within a site. Set it to measure a run with no fault. See journal/rig-delay.md.
 	DirectWithinSites bool
 	// ReplicaThreads, if positive, is how many cores each replica may use at once.
 	ReplicaThreads int
