@@ -18,3 +18,8 @@ A replica that is full drops the look-ups that still await a name, if the new on
 ## Test
 
 `TestALookUpThatIsNeverNamedKeepsNoOtherOut`, which fails without the mend. The seed passes with it.
+
+## Second reading
+
+Sound. A dropped look-up has had no answer, and the rule by which one is answered is unchanged, so the mend can cost only a resend. The test failed with the mend taken out, and passed with it.
+One wait is left. A follower that is full of such look-ups also drops a sound one whose entry has yet to arrive. It keeps the name, so the validator's next copy makes room for itself.
