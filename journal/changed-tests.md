@@ -991,3 +991,5 @@ Three readers who wrote none of these changes judged them.
 | `TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators` | It sees leaders by frames of any size, and checks that its fault hits one replica. | Stricter: more frames can show a move, and the load and waits are the same. |
 | `BenchmarkView` | It also takes the replies in `Effects.Local`, where those that follow a sort now go ([6801](bugs/6801-wrong-replica-sends-its-pieces.md)). | It has the same sizes, and asserts nothing. No check is lost. |
 | `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | verdict: awaited |
+| `TestAClientDoesNotGoBackToAnOlderList` | 3184edbf: it looks for the thief 70 times over seven seconds, and not once. | Stricter, by a second reader. The first look is at the same moment, and the others span two rounds of three seconds. A sound client never knows the thief, so they cannot fail by chance. It caught its planted bug. |
+| `wantConfirmed` of package `cli` | After it has failed, it prints the nodes' logs and the status ([7200](bugs/7200-five-payments-stall-after-a-shard-is-added.md)). | No limit or assertion changed. Verdict: awaited. |
