@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,14 +42,18 @@ type Info struct {
 	offsetThen time.Duration
 }
 
-// Steer changes a payment's nonce so that it settles soonest at the home site, and returns its
-// ref. Call it last before signing. A payment that is not steered settles too, a little later.
-// It leaves the nonce alone if the cluster has said that steering gains nothing there.
+// Steer changes a payment's nonce so that it settles soonest, and returns its ref. Call it once, last before signing.
+// It chooses the home site's coordinators, or at times another site's while those have a backlog, so two calls may differ.
+// A payment that is not steered settles too, a little later. It leaves the nonce alone if the cluster has said that steering gains nothing there.
 func (i Info) Steer(p *money.Payment) money.Ref {
 	if len(i.Home) != 1 || i.Home[0] < 'a' || i.Home[0] >= 'a'+money.Sites || i.client != nil && i.client.unsteered.Load() {
 		return p.Ref()
 	}
-	return p.Steer(int(i.Home[0] - 'a'))
+	site := int(i.Home[0] - 'a')
+	if i.client != nil {
+		site = i.client.counters.Steering.Site(site, rand.Int64N)
+	}
+	return p.Steer(site)
 }
 
 // Expiry returns an expiry for a payment that is to be sent now. It is in the

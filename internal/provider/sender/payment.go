@@ -42,6 +42,9 @@ type Payment struct {
 	alarmIndex    int
 	before, after *Payment // in the line of [alarms]
 	finished      bool
+
+	steered, counted bool // see steering.go
+	site             uint8
 }
 
 // NewPayment returns a payment that was handed over at a time. It calls done once, and observe, if set, with every answer.
