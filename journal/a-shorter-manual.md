@@ -30,3 +30,19 @@ We did not shorten sentences to save words, since the pages were already too den
 
 The steps for a backup under systemd moved from the page on installing to that on backups. Alerts that have one remedy now share a row.
 The changelog's unreleased part has every upgrade step in two tables, and no longer lists each change of tuning.
+
+## The pages for users and for writers of clients
+
+| page | to the help or the comments | to the journal |
+|---|---|---|
+| known issues | | [every open bug, with its test](bugs/open.md) |
+| guarantees | | [the tests of the limits](bugs/open.md#tests-of-the-limits-that-no-fix-removes), [repairs and marks](damage.md#the-rules-in-full), [checks of memory](a-replica-that-lies.md#the-checks-in-full), [the time to catch up](bugs/661-a-group-waits-for-a-lagging-replica.md#the-sum-in-full), [waiting for an audit](audits.md#how-long-a-caller-waits) |
+| protocol, format 3 | `provider.proto`: checking a roll, advice for streams, hints, limits on what is open, the price of traffic, extra outputs, tickets | |
+| wallet | `wallet accept`, `check`, `create`, `mirror`, `receive`, `request`; the package's comment, on how an old copy shows | |
+| service | `wallet pay-list`, `serve`; `wallet.proto`: limits, strict JSON, delivery, lists that overlap | [the benchmark](service-speed.md#how-to-repeat-the-runs) |
+| bank | `wallet.proto`: controls | [tables, snapshots and files that are ahead](log-in-postgresql.md#what-a-bank-may-meet) |
+| issuer, retail | `issuer expect`, `report`, `sign`; `wallet reserve`; `wallet.proto`: owners with devices | |
+
+The guarantees stayed the longest of these pages, at 3,000 words. We had aimed at 2,300, and could not get there without dropping a promise or one of its conditions.
+A client's author now needs the schema beside the protocol's page. The glossary lost the terms that only one page uses.
+Nobody has yet written a client from the shorter pages: the independent check's client was written from the long ones.
