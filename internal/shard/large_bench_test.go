@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"testing"
 	"time"
 
@@ -123,27 +123,27 @@ func BenchmarkLargeShard(b *testing.B) {
 		})
 		return took
 	}
-	b.Run("payments", func(b *testing.B) {
-		var applies []float64
+	payments := func(b *testing.B) {
+		var took time.Duration
 		for n := 0; b.Loop(); n++ {
 			if n%256 == 0 {
 				l.set.Save().Done() // so that the journal's memory is reused
 			}
 			next := l.nextEntry()
-			applies = append(applies, float64(timed("apply", func() {
+			took += timed(filepath.Base(b.Name()), func() {
 				if !l.ApplyAhead(next, 1) {
 					b.Fatal("an entry did not go ahead")
 				}
 				l.Commit()
-			}))/(largeBatchShares*largeCoordinators/2))
+			})
 		}
 		if astray := l.set.Len() - int64(l.coins+l.made-l.spent); max(astray, -astray) > int64(l.made/20) {
 			b.Fatalf("the set is %d coins from what the swaps leave", astray)
 		}
-		slices.Sort(applies)
-		b.ReportMetric(applies[len(applies)/2], "ns/hash")
+		b.ReportMetric(float64(took)/float64(b.N)/(largeBatchShares*largeCoordinators/2), "ns/hash")
 		b.ReportMetric(0, "ns/op")
-	})
+	}
+	b.Run("payments", payments)
 	b.Run("check", func(b *testing.B) {
 		var took time.Duration
 		coins := 0
@@ -187,7 +187,11 @@ func BenchmarkLargeShard(b *testing.B) {
 					effects := l.Step(statemachine.Clock{})
 					for _, sent := range append(effects.Send, effects.Local...) {
 						view := sent.Message.(*protocol.View)
-						protocol.EncodeAt(release.Columns, view)
+						if encode := func() { protocol.EncodeAt(release.Columns, view) }; sent.Intact == nil {
+							encode()
+						} else {
+							effects.Work = append(effects.Work, statemachine.Work{Run: func() { encode(); sent.Intact() }, Done: func() {}})
+						}
 						ask.From, ask.Piece, asked = view.To, view.NextPiece, false
 					}
 					done = effects.Work
@@ -201,4 +205,5 @@ func BenchmarkLargeShard(b *testing.B) {
 		b.ReportMetric(float64(aside)/float64(coins), "ns/coin-aside")
 		b.ReportMetric(0, "ns/op")
 	})
+	b.Run("payments-amid-an-audit", payments)
 }

@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/shard/coinset"
 )
@@ -12,27 +13,77 @@ import (
 // maxSortedParts is more than the stretches that a replica is asked for at once, unless sites are lost.
 const maxSortedParts = 8
 
-// A sorter copies the large parts of a view into their pieces, a slice at a time, since a whole one would hold up the replica.
+// A sorter serves the large parts of a view, in pieces. The replica's loop only copies a part, a slice at a time.
+// Other threads sort the copy, and make the frames. A sum covers the hashes at every stage, from the set's own digest to the frame.
+//
 // A view never changes, so a copy may be dropped at any time, and pieces of two copies fit together.
 type sorter struct {
 	view  *view         // of which the parts are
 	parts []*sortedPart // oldest first
-	spare []*sortedPart // dropped, and kept for their memory
+	spare []partCopy    // sorted, and kept for their memory
 }
 
+// A sortedPart is read into its copy, which is then sorted into its pieces.
 type sortedPart struct {
-	reading *coinset.Reading // nil once the pieces are whole
-	pieces  [protocol.Pieces]undo
-	asker   protocol.Node // the last, who is answered then
+	reading *coinset.Reading // nil once the copy is whole
+	copy    partCopy         // belongs to the sorting thread from then until there are pieces
+	pieces  *pieces
+	awaited bool          // the asker has had no answer
+	asker   protocol.Node // the last
 	ask     protocol.ViewAsk
 }
 
-func (p *sortedPart) pieceOf(h *protocol.Hash) *undo { return &p.pieces[h.Piece()] }
+// A partCopy is a part of a view: the hashes in plus, without those in minus.
+type partCopy struct{ plus, minus []protocol.Hash }
 
-func (p *sortedPart) plus(hashes []protocol.Hash) {
-	for i, key := range table.Keys(hashes) {
-		p.pieceOf(&hashes[i]).plus(&hashes[i], key)
+// pieces are a part of a view as it is sent. They never change, so any thread may read them.
+type pieces struct {
+	plus, minus sortedList
+	sound       bool // the copy had the digest that it should
+}
+
+// A sortedList has folded hashes in the order of their pieces.
+type sortedList struct {
+	hashes []protocol.Hash
+	starts [protocol.Pieces + 1]int
+	sums   [protocol.Pieces]guard.Sum
+}
+
+// fill sorts and folds some hashes, and returns the digest that they had.
+func (l *sortedList) fill(hashes []protocol.Hash) (digest uint64) {
+	for i := range hashes {
+		l.starts[hashes[i].Piece()+1]++
 	}
+	for piece := range protocol.Pieces {
+		l.starts[piece+1] += l.starts[piece]
+	}
+	l.hashes = make([]protocol.Hash, len(hashes))
+	next := l.starts
+	for i := range hashes {
+		at := &next[hashes[i].Piece()]
+		l.hashes[*at] = hashes[i]
+		*at++
+	}
+	for piece := range protocol.Pieces {
+		some := l.between(piece, piece+1)
+		digest += table.DigestOf(some)
+		fold(some)
+		l.sums[piece] = guard.Items(some)
+	}
+	return digest
+}
+
+func (l *sortedList) between(from, to int) []protocol.Hash {
+	return l.hashes[l.starts[from]:l.starts[to]]
+}
+
+func (l *sortedList) intact(from, to int) bool {
+	for piece := from; piece < to; piece++ {
+		if l.sums[piece] != guard.Items(l.between(piece, piece+1)) {
+			return false
+		}
+	}
+	return true
 }
 
 // follow drops the copies of a view that has ended. Every move of a range ends the view.
@@ -49,7 +100,6 @@ func (s *sorter) drop(at int) {
 	if reading := s.parts[at].reading; reading != nil {
 		reading.End()
 	}
-	s.spare = append(s.spare, s.parts[at])
 	s.parts = slices.Delete(s.parts, at, at+1)
 }
 
@@ -69,27 +119,34 @@ func (s *sorter) sort(c *cuts, from protocol.Node, ask protocol.ViewAsk) {
 		return
 	}
 	if len(s.parts) == maxSortedParts {
-		if s.unfinished() == 0 {
+		if s.parts[0].awaited {
 			return
 		}
 		s.drop(0)
 	}
-	p := new(sortedPart)
+	p := &sortedPart{awaited: true, asker: from, ask: ask}
 	if last := len(s.spare) - 1; last >= 0 {
-		p, s.spare = s.spare[last], s.spare[:last]
+		p.copy, s.spare = s.spare[last], s.spare[:last]
 	}
-	p.asker, p.ask = from, ask
-	for i := range p.pieces {
-		u := &p.pieces[i]
-		*u = undo{removed: u.removed[:0], added: u.added[:0]}
+	if hashes := c.view.partBytes(c.set, ask.From) / protocol.HashBytes; cap(p.copy.plus) < hashes {
+		p.copy.plus = make([]protocol.Hash, 0, hashes+hashes/8)
 	}
-	p.reading = c.set.Read(ask.From, p.plus, func(h *protocol.Hash) { p.pieceOf(h).minus(h) })
+	p.reading = c.set.Read(ask.From,
+		func(hashes []protocol.Hash) { p.copy.plus = append(p.copy.plus, hashes...) },
+		func(h *protocol.Hash) { p.copy.minus = append(p.copy.minus, *h) })
 	s.parts = append(s.parts, p)
 }
 
-// sortSome goes on with the oldest part, and answers its reader if that ends it. It reports whether more is to be done.
+// sortSome answers the readers of the parts that have been sorted, and goes on with the oldest copy. It reports whether more is to be copied.
 func (s *Shard) sortSome() (more bool) {
 	s.sorter.follow(&s.cuts)
+	for _, p := range slices.Clone(s.sorter.parts) {
+		if p.awaited && p.pieces != nil {
+			s.sorter.spare = append(s.sorter.spare, partCopy{p.copy.plus[:0], p.copy.minus[:0]})
+			p.copy, p.awaited = partCopy{}, false
+			s.answerView(p.asker, p.ask, s.out.PostLocal) // our state may have come into doubt since the request was let in
+		}
+	}
 	at := s.sorter.unfinished()
 	if at < 0 {
 		return false
@@ -100,29 +157,45 @@ func (s *Shard) sortSome() (more bool) {
 		s.sorter.drop(at)
 	} else if done {
 		u := &s.view.undo[p.ask.From]
-		guard.Check(u.intact())
-		p.plus(table.Records[protocol.Hash](u.removed))
-		for h := range slices.Chunk(u.added, protocol.HashBytes) {
-			p.pieceOf((*protocol.Hash)(h)).minus((*protocol.Hash)(h))
-		}
-		p.reading = nil
-		s.answerView(p.asker, p.ask, s.out.PostLocal) // our state may have come into doubt since the request was let in
+		p.copy.plus = append(p.copy.plus, table.Records[protocol.Hash](u.removed)...)
+		p.copy.minus = append(p.copy.minus, table.Records[protocol.Hash](u.added)...)
+		p.reading, s.out.Work = nil, append(s.out.Work, p.sorting(s.set.PartDigest(p.ask.From)+u.sum))
 	}
 	return s.sorter.unfinished() >= 0
 }
 
-// readPieces gathers the next pieces of a part for a reply, and reports whether it has them.
-func (s *sorter) readPieces(c *cuts, reply *protocol.View, g *gathering) bool {
-	s.follow(c)
-	at := s.find(reply.To)
-	if at < 0 || s.parts[at].reading != nil {
+// sorting returns the work of sorting a whole copy, which should have some digest. That may end after the shard has been closed.
+func (p *sortedPart) sorting(digest uint64) statemachine.Work {
+	whole, sorted := p.copy, new(pieces)
+	return statemachine.Work{
+		Run:  func() { sorted.sound = sorted.plus.fill(whole.plus)-sorted.minus.fill(whole.minus) == digest },
+		Done: func() { p.pieces = sorted },
+	}
+}
+
+// postPieces answers a request with the next pieces of its first part, and reports whether it has them.
+func (s *Shard) postPieces(to protocol.Node, ask protocol.ViewAsk) bool {
+	s.sorter.follow(&s.cuts)
+	at := s.sorter.find(ask.From)
+	if at < 0 || s.sorter.parts[at].awaited {
 		return false
 	}
-	for most := g.bytes + max(c.Limits.ViewPartBytes/2, 1); reply.NextPiece < protocol.Pieces && g.bytes < most; reply.NextPiece++ {
-		g.add(&s.parts[at].pieces[reply.NextPiece])
+	p, reply := s.sorter.parts[at].pieces, &protocol.View{ViewAsk: ask}
+	guard.Check(p.sound)
+	end := ask.Piece
+	for ; end < protocol.Pieces && reply.Bytes() < max(s.Limits.ViewPartBytes/2, 1); end++ {
+		reply.Plus, reply.Minus = table.Bytes(p.plus.between(ask.Piece, end+1)), table.Bytes(p.minus.between(ask.Piece, end+1))
 	}
-	if reply.NextPiece == protocol.Pieces {
-		s.drop(at)
+	if reply.To, reply.NextPiece = ask.From, end; end == protocol.Pieces {
+		s.sorter.drop(at)
+		reply.To, reply.NextPiece, reply.Owned = ask.From+1, 0, 1
+		for reply.To < ask.To && !s.ranges.owns(uint16(reply.To)) {
+			reply.To++
+		}
 	}
+	s.out.Local = append(s.out.Local, statemachine.Envelope{
+		To: to, Message: reply,
+		Intact: func() bool { return p.plus.intact(ask.Piece, end) && p.minus.intact(ask.Piece, end) },
+	})
 	return true
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -39,6 +40,25 @@ func sortingFollower(t *testing.T) (s *Shard, cut map[protocol.Hash]int, spent [
 	return s, cut, spent
 }
 
+// stepUntilSorted takes a step, and another after any work that it asks for. It returns the messages and the verdict of them all.
+func stepUntilSorted(s *Shard) (all statemachine.Effects) {
+	for {
+		effects := s.Step(statemachine.Clock{})
+		all.Send, all.Local, all.Wrong = append(all.Send, effects.Send...), append(all.Local, effects.Local...), cmp.Or(all.Wrong, effects.Wrong)
+		if len(effects.Work) == 0 {
+			return all
+		}
+		doWork(effects.Work)
+	}
+}
+
+func doWork(all []statemachine.Work) {
+	for _, work := range all {
+		work.Run()
+		work.Done()
+	}
+}
+
 // coinsIn adds up the views among some messages.
 func coinsIn(sent []statemachine.Envelope) map[protocol.Hash]int {
 	coins := map[protocol.Hash]int{}
@@ -60,7 +80,7 @@ func TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut(t *testing.T) {
 	s.Undo()
 	var sent []statemachine.Envelope
 	for {
-		effects := s.Step(statemachine.Clock{})
+		effects := stepUntilSorted(s)
 		sent = slices.Concat(sent, effects.Send, effects.Local)
 		last := sent[len(sent)-1].Message.(*protocol.View)
 		if last.To == 1 {
@@ -78,11 +98,38 @@ func TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces(t *testing.T) {
 	s, _, spent := sortingFollower(t)
 	spent[0][31] ^= 1
 	s.Undo()
-	effects := s.Step(statemachine.Clock{})
+	effects := stepUntilSorted(s)
 	if effects.Wrong == nil || s.sorter.unfinished() >= 0 {
 		t.Fatal("the flip went unnoticed, or the sort has not ended")
 	}
 	if coins := coinsIn(effects.Send); len(coins) > 0 {
 		t.Errorf("it sent %d coins of a view that is wrong", len(coins))
+	}
+}
+
+func TestABitThatFlipsInACopyBeforeItIsSortedStopsTheReplica(t *testing.T) {
+	s, _, _ := sortingFollower(t)
+	work := s.Step(statemachine.Clock{}).Work
+	s.sorter.parts[0].copy.plus[7][20] ^= 1
+	doWork(work)
+	defer func() {
+		if recover() == nil {
+			t.Error("it went on to answer")
+		}
+	}()
+	s.Step(statemachine.Clock{})
+}
+
+func TestABitThatFlipsInThePiecesIsFoundOnceTheirFrameIsMade(t *testing.T) {
+	s, _, _ := sortingFollower(t)
+	sent := stepUntilSorted(s).Local[0]
+	for _, list := range [][]byte{sent.Message.(*protocol.View).Plus, sent.Message.(*protocol.View).Minus} {
+		for _, at := range []int{0, len(list) - 1}[:min(2, len(list))] {
+			intact := sent.Intact()
+			if list[at] ^= 1; !intact || sent.Intact() {
+				t.Errorf("intact: %t before a flip in byte %d of %d, and %t after", intact, at, len(list), sent.Intact())
+			}
+			list[at] ^= 1
+		}
 	}
 }

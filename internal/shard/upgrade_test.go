@@ -75,7 +75,9 @@ func TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead(t *testing.T) {
 	defer s.Close()
 	want := map[protocol.Hash]int{}
 	for n := range uint64(coins) {
-		want[numberedCoin(2*n)] = 1
+		h := numberedCoin(2 * n)
+		h.Fold()
+		want[h]++
 	}
 	s.mark(protocol.Marker{Number: 100}) // which no later entry reaches
 	s.sorter.follow(&s.cuts)
@@ -87,15 +89,14 @@ func TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead(t *testing.T) {
 			s.Apply(carelessEntry(r, n, coins, release.Columns))
 		}
 	}
+	doWork(s.out.Work)
 	got := map[protocol.Hash]int{}
-	for _, piece := range part.pieces {
-		for by, hashes := range map[int][]byte{1: piece.removed, -1: piece.added} {
-			for h := range slices.Chunk(hashes, protocol.HashBytes) {
-				got[protocol.Hash(h)] += by
-			}
+	for by, hashes := range map[int][]protocol.Hash{1: part.pieces.plus.hashes, -1: part.pieces.minus.hashes} {
+		for _, h := range hashes {
+			got[h] += by
 		}
 	}
-	if maps.DeleteFunc(got, func(_ protocol.Hash, n int) bool { return n == 0 }); !maps.Equal(got, want) || s.view.hashes == 0 || s.out.Wrong != nil {
+	if maps.DeleteFunc(got, func(_ protocol.Hash, n int) bool { return n == 0 }); !maps.Equal(got, want) || !part.pieces.sound || s.view.hashes == 0 || s.out.Wrong != nil {
 		t.Errorf("the pieces have %d coins of %d, after %d entries that changed %d hashes (%v)", len(got), len(want), n, s.view.hashes, s.out.Wrong)
 	}
 }

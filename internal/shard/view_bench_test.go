@@ -13,7 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// BenchmarkView times what a replica's loop does for an audit, up to the frame, with ranges of 800 million and of 8 billion coins.
+// BenchmarkView times what a replica does for an audit, up to the frame, with ranges of 800 million and of 8 billion coins.
 func BenchmarkView(b *testing.B) {
 	for _, rangeCoins := range []int{49_000, 122_000, 490_000} {
 		b.Run(fmt.Sprint(rangeCoins), func(b *testing.B) {
@@ -41,6 +41,7 @@ func BenchmarkView(b *testing.B) {
 						ask.From, ask.Piece, asked = view.To, view.NextPiece, false
 					}
 					holds = append(holds, time.Since(began))
+					doWork(effects.Work)
 				}
 			}
 			slices.Sort(holds)
