@@ -7,8 +7,8 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// sliceCoins is how many coins one call checks. Each takes about 50 ns.
-const sliceCoins = 8 << 10
+// sliceCoins is how many coins one call checks. Each takes about 30 ns.
+const sliceCoins = 16 << 10
 
 // checks is the parts that are to be checked for flipped bits.
 type checks struct {

@@ -5,7 +5,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// readingSlice is how many coins one step of a [Reading] passes on. Each takes about 20 ns.
+// readingSlice is how many coins one step of a [Reading] passes on. Each takes about 10 ns.
 const readingSlice = 32 << 10
 
 // PartEnd is a place after all of a part's coins.
