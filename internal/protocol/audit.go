@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -105,35 +107,96 @@ type View struct {
 func (*View) Kind() Kind   { return KindView }
 func (m *View) Bytes() int { return len(m.Plus) + len(m.Minus) }
 
-func (m *View) Code(c *wire.Codec) {
+func (m *View) Code(c *wire.Codec) { m.code(c, codeFolded) }
+
+func (m *View) code(c *wire.Codec, codeHashes func(*wire.Codec, *[]byte)) {
 	c.Record(m.ViewAsk.Code)
 	wire.UpTo(c, &m.NextPiece, Pieces-1)
 	c.Bools(&m.Gone)
-	codeFolded(c, &m.Plus)
-	codeFolded(c, &m.Minus)
+	codeHashes(c, &m.Plus)
+	codeHashes(c, &m.Minus)
 	wire.UpTo(c, &m.Owned, maxParts)
 }
 
-// codeFolded codes hashes that are laid end to end, and leaves out the bytes that [Hash.Fold] has cleared.
+// From [release.Columns] on, a frame has only the head and the tail of a folded hash. [Hash.Fold] has cleared the bytes between.
+const foldedHead, foldedTail, foldedBytes = 16, 8, 24
+
+// codeFolded codes folded hashes that are laid end to end.
 func codeFolded(c *wire.Codec, hashes *[]byte) {
-	const head, tail, folded = 16, 8, 24
 	if !c.Since(release.Columns) {
 		c.Packed(hashes, HashBytes)
 		return
 	}
 	count := len(*hashes) / HashBytes
 	wire.UpTo(c, &count, len(c.Unread()))
-	short := c.Span(count * folded)
-	if c.Reading() && len(short) > 0 {
-		*hashes = make([]byte, count*HashBytes)
+	short := c.Span(count * foldedBytes)
+	if c.Reading() {
+		if len(short) > 0 {
+			*hashes = widen(make([]byte, count*HashBytes), short)
+		}
+		return
 	}
-	for long := *hashes; len(short) >= folded && len(long) >= HashBytes; short, long = short[folded:], long[HashBytes:] {
-		if c.Reading() {
-			*(*[head]byte)(long), *(*[tail]byte)(long[HashBytes-tail:]) = [head]byte(short), [tail]byte(short[head:])
-		} else {
-			*(*[head]byte)(short), *(*[tail]byte)(short[head:]) = [head]byte(long), [tail]byte(long[HashBytes-tail:])
+	for long := *hashes; len(short) >= foldedBytes && len(long) >= HashBytes; short, long = short[foldedBytes:], long[HashBytes:] {
+		*(*[foldedHead]byte)(short), *(*[foldedTail]byte)(short[foldedHead:]) = [foldedHead]byte(long), [foldedTail]byte(long[HashBytes-foldedTail:])
+	}
+}
+
+// widen lays out short hashes in room whose bytes between head and tail are zero, and returns what it has filled.
+func widen(room, short []byte) []byte {
+	long := room
+	for ; len(short) >= foldedBytes && len(long) >= HashBytes; short, long = short[foldedBytes:], long[HashBytes:] {
+		*(*[foldedHead]byte)(long), *(*[foldedTail]byte)(long[HashBytes-foldedTail:]) = [foldedHead]byte(short), [foldedTail]byte(short[foldedHead:])
+	}
+	return room[:len(room)-len(long)]
+}
+
+// A FramedView is a [View] whose hashes are left in its frame, where they may be short. So its reader copies none, and makes little garbage.
+type FramedView struct {
+	View
+	short bool
+}
+
+// DecodeFramed is [Decode], but gives a [FramedView] in place of a [View].
+func DecodeFramed(frame []byte) (Message, error) {
+	if KindOf(frame) != KindView || LevelOf(frame) < release.Columns {
+		m, err := Decode(frame)
+		if view, is := m.(*View); is {
+			m = &FramedView{View: *view}
+		}
+		return m, err
+	}
+	m := &FramedView{short: true}
+	err := wire.UnmarshalAt(LevelOf(frame), frame[1:], func(c *wire.Codec) {
+		m.code(c, func(c *wire.Codec, hashes *[]byte) { c.Packed(hashes, foldedBytes) })
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%T: %w", m, err)
+	}
+	return m, nil
+}
+
+// Bytes is that of the view.
+func (m *FramedView) Bytes() int {
+	if m.short {
+		return m.View.Bytes() / foldedBytes * HashBytes
+	}
+	return m.View.Bytes()
+}
+
+// Tally returns the view's tally, given a function that tallies hashes which are laid end to end, and does not keep or change them.
+func (m *FramedView) Tally(tally func(hashes []byte) Tally) Tally {
+	if !m.short {
+		return tally(m.Plus).Minus(tally(m.Minus))
+	}
+	const atOnce = 4096
+	var sums [2]Tally
+	room := make([]byte, min(m.Bytes(), atOnce*HashBytes))
+	for i, list := range [...][]byte{m.Plus, m.Minus} {
+		for short := range slices.Chunk(list, atOnce*foldedBytes) {
+			sums[i] = sums[i].Plus(tally(widen(room, short)))
 		}
 	}
+	return sums[0].Minus(sums[1])
 }
 
 // Tallied replies to [TallyAsk] with the tally of the parts read so far.

@@ -139,7 +139,7 @@ func (j *job) onSchedule(now time.Duration) bool {
 	return float64(now-j.beganAt)*float64(all) <= float64(longestRead)*float64(done)
 }
 
-func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
+func (a *Auditor) takeView(from protocol.Node, m *protocol.FramedView) {
 	if int(from.Group) >= len(a.jobs) {
 		return
 	}
@@ -171,10 +171,10 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 }
 
 // add tallies a reply, off the validator's own goroutine.
-func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
+func (a *Auditor) add(j *job, m *protocol.FramedView, nextAskAt time.Duration) {
 	var tally protocol.Tally
 	j.askAt = env.Never
-	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
+	a.env.Go(func() { tally = m.Tally(a.Tally) }, func() {
 		j.change(func() {
 			j.Next, j.NextPiece, j.pieces = m.To, m.NextPiece, j.pieces.Plus(tally)
 			j.Owned += min(m.Owned, m.To-m.From)
