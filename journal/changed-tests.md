@@ -993,3 +993,4 @@ Three readers who wrote none of these changes judged them.
 | `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | verdict: awaited |
 | `TestAClientDoesNotGoBackToAnOlderList` | 3184edbf: it looks for the thief 70 times over seven seconds, and not once. | Stricter, by a second reader. The first look is at the same moment, and the others span two rounds of three seconds. A sound client never knows the thief, so they cannot fail by chance. It caught its planted bug. |
 | `wantConfirmed` of package `cli` | After it has failed, it prints the nodes' logs and the status ([7200](bugs/7200-five-payments-stall-after-a-shard-is-added.md)). | No limit or assertion changed. Verdict: awaited. |
+| `TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut`, `TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces`, `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`, `BenchmarkView` | A large range is now [sorted off the loop](the-shards-loop.md), so they also run the shard's `Effects.Work`. The third compares folded hashes, as the pieces now hold those, and also requires their digest to be right. | verdict: awaited |
