@@ -22,7 +22,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | callers | [old outcomes](old-questions.md), [a confirmation that is checked offline](offline-confirmations.md), [what callers may cost](doors.md), [the client's retries and routing](client-retries.md), [its cost](client-cpu.md), [many providers](many-providers.md) and [their load](many-providers-under-load.md), [plain calls](plain-calls.md), [test payments, and whose word counts](test-payments.md) | |
 | leaders | [loaded leaders, and quicker elections](loaded-leaders.md), [load, stops and the lead](load-and-leaders.md), [telling a slow leader from a busy one](slow-leaders.md), [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
 | replication | [restarts](anchors.md), [founding once](founding-once.md), [what a restore cannot know](what-a-restore-cannot-know.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [history in object storage](history.md), [connections](connections.md), [lost packets](lost-packets.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
-| memory and disk | [audits of billions](audits-of-billions.md), [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
+| memory and disk | [audits of billions](audits-of-billions.md), [a shard's loop](the-shards-loop.md), [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [level 3](level-3.md), [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
 | speed | [one batch interval](one-interval.md), [a shorter one while cores are spare](spare-cores.md), [look-ups that stay out of the log](look-ups.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [locks in the index](locks-in-the-index.md), [what shards cost in a cluster](shards-cpu.md), [columns on the wire](columns-on-the-wire.md), [a coordinator of lots](lots.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [hints for signatures](hints.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [the large size](the-large-size.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
 | measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [lots on separate machines](lots-on-machines.md), [climbing to the large size](climbing.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
