@@ -16,7 +16,7 @@ type Load struct {
 	// Speed is how many times a second the node could lately have done one fixed piece of work, which is the same on every
 	// node, or zero if that is not known. It falls with the share of a core that the node gets when it wants one.
 	Speed float64
-	// Stopped is the share of that speed which the node's few worst stops have lately cost besides.
+	// Stopped is the share of that speed which its stops have lately cost besides, apart from the worst. One stop is chance, even on a quiet machine.
 	Stopped float64
 	// Stolen is the share of that speed which the machine's host has lately cost besides, beyond what shared hosts usually take.
 	Stolen float64
@@ -69,7 +69,7 @@ func (m *Meter) Load(now, fixedWork time.Duration) Load {
 	load := Load{Busy: min(m.busyAt(now), 1)}
 	if fixedWork > 0 {
 		steady := m.shareKept(now, sparedTicks)
-		load.Speed, load.Stopped = steady/fixedWork.Seconds(), max(1-m.shareKept(now, 0)/steady, 0)
+		load.Speed, load.Stopped = steady/fixedWork.Seconds(), max(1-m.shareKept(now, 1)/steady, 0)
 	}
 	return load
 }

@@ -24,6 +24,18 @@ func TestOneStopIsSoonForgotten(t *testing.T) {
 	}
 }
 
+// Bug 7050.
+func TestOnlyASecondStopCountsAgainstACandidate(t *testing.T) {
+	const ms = time.Millisecond
+	var m Meter
+	for stops, now := 1, time.Second; stops <= 2; stops, now = stops+1, now+50*ms {
+		m.Add(now, 25*ms, 20*ms)
+		if stopped := m.Load(now, time.Second).Stopped; (stopped > 0.25) != (stops > 1) {
+			t.Errorf("%d stops have cost %.2f of its speed", stops, stopped)
+		}
+	}
+}
+
 // Bug 4101.
 func TestOnlyASteadyLossLowersTheSpeed(t *testing.T) {
 	const ms = time.Millisecond

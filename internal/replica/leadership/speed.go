@@ -31,7 +31,7 @@ type speed struct {
 	wokeAt      time.Duration // from the last long stall
 	outpacedFor time.Duration // grows while we are both busy and outpaced, and otherwise shrinks
 	slow        bool
-	lags        bool // at the last tick most were clearly quicker, or a little while we were busy; here every stop counts
+	lags        bool // at the last tick most were clearly quicker, or a little while we were busy; here a second stop counts
 }
 
 const (
