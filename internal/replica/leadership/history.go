@@ -42,7 +42,7 @@ type leaderTerm struct {
 func (s *history) settle(late bool) {
 	v, last := s.view, &s.lastLeader
 	s.patience.sample(v, late)
-	s.patience.sampleSpeed(v.Now, s.leaderIsSlow())
+	s.patience.sampleSpeed(v.Now, s.speed.slow || s.speed.outpacedFor > 0)
 	s.backlog.sample(v.Now, float64(s.leaderThroughput()), v.Now-s.patience.changedAt < timing.Settle)
 	s.tenure.sample(v.Now < s.backlog.until || s.leaderBacklog() > timing.Repeat, s.patience.changes == 0 && v.Now >= s.backlog.longUntil)
 	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
