@@ -110,7 +110,7 @@ func (a *activity) touch(owner string) {
 	}
 }
 
-// takeTouched returns the owners that have had a payment left pending, or too many coins, since its last call.
+// takeTouched returns the owners that have had a payment left pending, a sale left open, or too many coins, since its last call.
 func (a *activity) takeTouched() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()

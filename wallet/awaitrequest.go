@@ -43,13 +43,13 @@ func (ws *watchers) wake(address money.Owner) {
 	}
 }
 
-// awaitPaid returns an unpaid request as it stands once it is paid, or once ctx has ended.
+// awaitPaid returns an unpaid request as it stands once it is paid or pending, or once ctx has ended.
 func (w *Wallet) awaitPaid(ctx context.Context, r Request) (Request, error) {
 	woken, stop := w.store.watchers.watch(r.To)
 	defer stop()
 	for {
-		now, err := read(w, func(a account) Request { now, _ := a.request(r.To); return now })
-		if err != nil || now.Paid() || ctx.Err() != nil {
+		now, err := read(w, func(a account) Request { now, _ := a.request(r.To); return a.asShown(now) })
+		if err != nil || now.Paid() || now.Pending || ctx.Err() != nil {
 			return now, err
 		}
 		select {

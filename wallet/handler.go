@@ -236,7 +236,7 @@ func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeReq
 
 func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
 	r, err := w.Request(in.Reference)
-	if err == nil && !r.Paid() && in.WaitSeconds > 0 {
+	if err == nil && !r.Paid() && !r.Pending && in.WaitSeconds > 0 {
 		waiting, cancel := context.WithTimeout(ctx, min(time.Duration(in.WaitSeconds)*time.Second, maxWait))
 		defer cancel()
 		r, err = w.awaitPaid(waiting, r)
@@ -244,7 +244,7 @@ func (h handler) getRequest(ctx context.Context, w *Wallet, in *walletapi.GetReq
 			return nil, err
 		}
 	}
-	if r.Paid() && !r.Doubtful && !h.forCommands { // which is how a posted receipt's sale is reported
+	if r.Pending && !h.forCommands { // which is how a posted receipt's sale is reported
 		r, err = w.closeRequest(ctx, h.cluster, r)
 	}
 	return &walletapi.GetRequestResponse{Request: requestMessage(r)}, err
@@ -388,7 +388,7 @@ func (h handler) feed(ctx context.Context, in *walletapi.FeedRequest) (*walletap
 	}
 }
 
-func (handler) getBook(_ context.Context, w *Wallet, in *walletapi.GetBookRequest) (*walletapi.GetBookResponse, error) {
+func (h handler) getBook(ctx context.Context, w *Wallet, in *walletapi.GetBookRequest) (*walletapi.GetBookResponse, error) {
 	switch in.Book {
 	case "payments":
 		all, err := w.Payments()
@@ -401,6 +401,12 @@ func (handler) getBook(_ context.Context, w *Wallet, in *walletapi.GetBookReques
 		return &walletapi.GetBookResponse{Coins: mapAll(all, func(r Received) *walletapi.Coin { return coinMessage(Refund{Received: r}) })}, err
 	case "refunds":
 		all, err := w.Refunds()
+		if errors.Is(err, ErrUnchecked) {
+			h.store.tryLook(ctx, h.cluster)
+			if all, err = w.Refunds(); h.forCommands && errors.Is(err, ErrUnchecked) {
+				err = nil
+			}
+		}
 		return &walletapi.GetBookResponse{Coins: mapAll(all, coinMessage)}, err
 	}
 	return nil, invalid(errors.New("the book must be payments, requests, receipts or refunds"))

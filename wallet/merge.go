@@ -138,10 +138,10 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 	}
 }
 
-// touchOwners finds those that have pending payments, and then those that have too many coins.
+// touchOwners finds those that have pending payments or open sales, and then those that have too many coins.
 func (s *Store) touchOwners(ctx context.Context) error {
 	return s.db.View(func(tx *kv.Tx) error {
-		for _, table := range []byte{pendingTable, balanceTable} {
+		for _, table := range []byte{pendingTable, openSaleTable, balanceTable} {
 			for key, row := range tx.Ascend([]byte{table}, nil) {
 				var t totals
 				if ctx.Err() != nil {
@@ -149,7 +149,7 @@ func (s *Store) touchOwners(ctx context.Context) error {
 				} else if table == balanceTable {
 					decodeRow(row, &t)
 				}
-				if table == pendingTable || t.Coins > mergeAboveCoins {
+				if table != balanceTable || t.Coins > mergeAboveCoins {
 					name, _, _ := strings.Cut(string(key[1:]), "\x00")
 					s.activity.touch(name)
 				}

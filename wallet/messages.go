@@ -64,7 +64,7 @@ func requestMessage(r Request) *walletapi.Request {
 	if r.Reference == "" {
 		return nil
 	}
-	return &walletapi.Request{Uri: r.URI(), Reference: r.Reference, Amount: r.Amount, Expires: stampOf(time.Unix(r.Expiry, 0)), PaidBy: idText(r.PaidBy), Address: r.To.String(), Doubtful: r.Doubtful}
+	return &walletapi.Request{Uri: r.URI(), Reference: r.Reference, Amount: r.Amount, Expires: stampOf(time.Unix(r.Expiry, 0)), PaidBy: idText(r.PaidBy), Address: r.To.String(), Doubtful: r.Doubtful, Pending: r.Pending}
 }
 
 func requestFrom(m *walletapi.Request) Request {
@@ -72,7 +72,7 @@ func requestFrom(m *walletapi.Request) Request {
 		return Request{}
 	}
 	r, _ := parseRequestFields(m.Uri[len(requestScheme)+1:]) // one that a salvage left has no amount
-	r.PaidBy, r.Doubtful = idFrom(m.PaidBy), m.Doubtful
+	r.PaidBy, r.Doubtful, r.Pending = idFrom(m.PaidBy), m.Doubtful, m.Pending
 	return r
 }
 
@@ -173,7 +173,7 @@ func lineFrom(m *walletapi.Line) Line {
 }
 
 func coinMessage(r Refund) *walletapi.Coin {
-	m := &walletapi.Coin{Body: r.Coin.Append(nil), Time: stampOf(r.Time), Amount: r.Coin.Value, Reference: r.Reference, Mismatch: r.Mismatch, Doubtful: r.Doubtful}
+	m := &walletapi.Coin{Body: r.Coin.Append(nil), Time: stampOf(r.Time), Amount: r.Coin.Value, Reference: r.Reference, Mismatch: r.Mismatch, Doubtful: r.Doubtful, Unchecked: r.Unchecked}
 	if r.Payment != nil {
 		m.Refund = paymentMessage(*r.Payment)
 	}
@@ -182,7 +182,7 @@ func coinMessage(r Refund) *walletapi.Coin {
 
 func refundFrom(m *walletapi.Coin) Refund {
 	coin, _ := money.DecodeCoin(m.Body)
-	r := Refund{Received: Received{timeFrom(m.Time), coin, m.Reference, m.Mismatch}, Doubtful: m.Doubtful}
+	r := Refund{Received: Received{timeFrom(m.Time), coin, m.Reference, m.Mismatch}, Doubtful: m.Doubtful, Unchecked: m.Unchecked}
 	if m.Refund != nil {
 		r.Payment = new(paymentFrom(m.Refund))
 	}

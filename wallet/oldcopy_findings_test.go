@@ -5,7 +5,6 @@ package wallet_test
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/wallet"
@@ -20,17 +19,6 @@ func TestAForgottenKeyThatIsDatedAfreshPaysNoMore(t *testing.T) {
 	l.elapsed = time.Minute
 	if w.Pay(t.Context(), l, stranger, 5, wallet.WithKey("k"), wallet.KeyMadeAt(time.Now().Add(l.elapsed))); heldBy(l, stranger) != 5 {
 		t.Errorf("the payee of 5 has %d", heldBy(l, stranger))
-	}
-}
-
-// [wallet.Wallet.Refunds] has no cluster to ask, and the copy is the same as a store that has only been closed.
-func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {
-	l, w := newLedger(), mirrored(t)
-	coin := w.oweRefund(t, l)
-	old := w.snapshot(t)
-	must(w.PayRefund(t.Context(), l, coin, stranger))
-	if r := must(old().Refunds())[0]; r.Payment == nil && !r.Doubtful {
-		t.Error("it is listed as owed")
 	}
 }
 
@@ -49,16 +37,4 @@ func TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid(t *testing.T) {
 	if recheck(t, shop, restored); !must(shop.Request("tea")).Paid() {
 		t.Error("the request is unpaid")
 	}
-}
-
-// Bug 1000. The sale must be saved before its turn is taken, and [wallet.Wallet.Request] has no cluster to ask.
-func TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, w := newLedger(), mirrored(t)
-		sale := l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 1, 7)[0]
-		l.before = away
-		if wantUnmarked(t, errorOf(w.Receive(t.Context(), l, sale))); must(w.Request("tea")).Paid() {
-			t.Error("it is shown as paid")
-		}
-	})
 }

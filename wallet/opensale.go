@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func (w *Wallet) closeSale(ctx context.Context, c Cluster, r Receipt) error {
 	err := w.winSale(ctx, c)
 	stale := errors.Is(err, ErrStale)
 	if err != nil && !stale {
+		w.store.activity.touch(w.name)
 		return fmt.Errorf("hand nothing over yet: %w", err)
 	}
 	return w.update(func(a account) error {
@@ -68,28 +70,50 @@ func (w *Wallet) finishSale(ctx context.Context, c Cluster, r Receipt, leavesToR
 	return err
 }
 
-// closeRequest is [Wallet.closeSale] for a request that is paid. It returns the request as it then stands.
-func (w *Wallet) closeRequest(ctx context.Context, c Cluster, paid Request) (Request, error) {
-	if err := w.closeSaleOf(ctx, c, paid.PaidBy, paid.To); err != nil {
+// closeRequest is [Wallet.closeSale] for a request that is pending. It returns the request as it then stands.
+func (w *Wallet) closeRequest(ctx context.Context, c Cluster, pending Request) (Request, error) {
+	paid, err := read(w, func(a account) Request { r, _ := a.request(pending.To); return r })
+	if err := cmp.Or(err, w.closeSaleOf(ctx, c, paid.PaidBy, paid.To)); err != nil {
 		return Request{}, err
 	}
-	return w.Request(paid.Reference)
+	return w.Request(pending.Reference)
 }
 
 // closeSaleOf is [Wallet.closeSale] for what a payment has sent to an address, if that sale is open.
 func (w *Wallet) closeSaleOf(ctx context.Context, c Cluster, payment money.ID, to money.Owner) error {
-	open, err := read(w, func(a account) (found Receipt) {
-		for _, text := range decodeAll[string](a.tx.Ascend(a.key(openSaleTable, payment[:]), nil)) {
-			if r := must(ParseReceipt(text)); r.Coin.Owner == to {
-				found = r
-			}
-		}
-		return found
-	})
+	open, err := read(w, func(a account) Receipt { return a.openSaleOf(payment, to) })
 	if err != nil || open == (Receipt{}) {
 		return err
 	}
 	return w.closeSale(ctx, c, open)
+}
+
+// closeSales is [Wallet.closeSale] for all that are open, as a crash or an outage leaves them.
+func (w *Wallet) closeSales(ctx context.Context, c Cluster) error {
+	open, err := read(w, func(a account) []Receipt { return a.openSales(nil) })
+	return cmp.Or(err, forEach(maxParallel, open, func(r Receipt) error { return w.closeSale(ctx, c, r) }))
+}
+
+// openSales returns those whose payments' ids have a prefix.
+func (a account) openSales(prefix []byte) []Receipt {
+	return mapAll(decodeAll[string](a.tx.Ascend(a.key(openSaleTable, prefix), nil)), func(text string) Receipt { return must(ParseReceipt(text)) })
+}
+
+func (a account) openSaleOf(payment money.ID, to money.Owner) (found Receipt) {
+	for _, r := range a.openSales(payment[:]) {
+		if r.Coin.Owner == to {
+			found = r
+		}
+	}
+	return found
+}
+
+// asShown returns a request as any caller may see it, which is unpaid while its sale is open.
+func (a account) asShown(r Request) Request {
+	if r.Paid() && a.openSaleOf(r.PaidBy, r.To) != (Receipt{}) {
+		r.PaidBy, r.Doubtful, r.Pending = money.ID{}, false, true
+	}
+	return r
 }
 
 func (a account) unreportedKey(coin money.Coin) []byte {

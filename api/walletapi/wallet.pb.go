@@ -331,9 +331,11 @@ type Request struct {
 	Amount    uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	Expires   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The id of the payment that paid it, or empty.
-	PaidBy        string `protobuf:"bytes,5,opt,name=paid_by,json=paidBy,proto3" json:"paid_by,omitempty"`
-	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	PaidBy   string `protobuf:"bytes,5,opt,name=paid_by,json=paidBy,proto3" json:"paid_by,omitempty"`
+	Address  string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Doubtful bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// The wallet has a coin for it, but the cluster has yet to say that no other copy has made the sale. GetRequest waits for that.
+	Pending       bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *Request) GetAddress() string {
 func (x *Request) GetDoubtful() bool {
 	if x != nil {
 		return x.Doubtful
+	}
+	return false
+}
+
+func (x *Request) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -894,8 +903,10 @@ type Coin struct {
 	Reference string                 `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	Mismatch  string                 `protobuf:"bytes,5,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// Of a coin that is owed back: its payment, if that may have settled.
-	Refund        *Payment `protobuf:"bytes,6,opt,name=refund,proto3" json:"refund,omitempty"`
-	Doubtful      bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Refund   *Payment `protobuf:"bytes,6,opt,name=refund,proto3" json:"refund,omitempty"`
+	Doubtful bool     `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// The cluster has yet to say whether a later copy of the wallet may have paid it back. Only Kestrel's own commands get such a coin: other callers are told to try again.
+	Unchecked     bool `protobuf:"varint,8,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +986,13 @@ func (x *Coin) GetRefund() *Payment {
 func (x *Coin) GetDoubtful() bool {
 	if x != nil {
 		return x.Doubtful
+	}
+	return false
+}
+
+func (x *Coin) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -5870,7 +5888,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.BalanceR\abalance\x12\x1a\n" +
 	"\brepeated\x18\x04 \x01(\bR\brepeated\x12!\n" +
 	"\ffull_address\x18\x05 \x01(\tR\vfullAddress\x127\n" +
-	"\bcontrols\x18\x06 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"\xd6\x01\n" +
+	"\bcontrols\x18\x06 \x01(\v2\x1b.kestrel.wallet.v1.ControlsR\bcontrols\"\xf0\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x16\n" +
@@ -5878,7 +5896,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
 	"\apaid_by\x18\x05 \x01(\tR\x06paidBy\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"\xd1\x02\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\"\xd1\x02\n" +
 	"\aPayment\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.kestrel.wallet.v1.StateR\x05state\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\bR\brepeated\x12\x0e\n" +
@@ -5922,7 +5941,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x03key\x18\n" +
 	" \x01(\tR\x03key\x12\x18\n" +
 	"\apayment\x18\v \x01(\tR\apayment\x12\x18\n" +
-	"\areceipt\x18\f \x01(\tR\areceipt\"\xec\x01\n" +
+	"\areceipt\x18\f \x01(\tR\areceipt\"\x8a\x02\n" +
 	"\x04Coin\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
@@ -5930,7 +5949,8 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x1a\n" +
 	"\bmismatch\x18\x05 \x01(\tR\bmismatch\x122\n" +
 	"\x06refund\x18\x06 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\x06refund\x12\x1a\n" +
-	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"q\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12\x1c\n" +
+	"\tunchecked\x18\b \x01(\bR\tunchecked\"q\n" +
 	"\x10AddOwnersRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12\"\n" +

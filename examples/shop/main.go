@@ -111,6 +111,9 @@ func routes(till *wallet.Wallet, cluster *client.Client) http.Handler {
 	// If that reply is lost, the order itself says whether it was paid.
 	handle("GET /orders/{reference}", func(r *http.Request) ([]byte, error) {
 		request, err := till.Request(r.PathValue("reference"))
+		if request.Pending || request.Doubtful { // an old copy of the till may be making a sale again
+			err = errors.New("the shop cannot say yet: show the receipt again, or ask the staff")
+		}
 		return fmt.Appendf(nil, "paid: %t\n", request.Paid()), err
 	})
 	return mux

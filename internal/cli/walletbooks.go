@@ -112,6 +112,8 @@ func stateOf(r wallet.Request) string {
 	switch {
 	case r.Paid():
 		return "paid"
+	case r.Pending:
+		return "pending"
 	case time.Now().Unix() > r.Expiry:
 		return "expired"
 	}
@@ -154,12 +156,14 @@ func refundsCommand() *cobra.Command {
 	provider := addCaller(cmd, protocol.Provider, sideTimeout)
 	return withBook(cmd, func(w wallet.Handle) (book, error) {
 		refunds, err := w.Refunds()
-		isOwed := func(r wallet.Refund) bool { return refundState(r) == "owed" }
-		if own, ours := w.(*wallet.Wallet); ours && slices.ContainsFunc(refunds, isOwed) {
-			if unasked := provider.callFor(dial.Once(cmd.Context()), w, own.Store().LookForLaterCopy); unasked != nil {
-				cmd.PrintErrf("The cluster has not said whether this file is an old copy, so pay these only with kestrel wallet refund: %v\n", unasked)
-			}
+		unasked := errors.New("the service has had no answer")
+		if own, ours := w.(*wallet.Wallet); ours && errors.Is(err, wallet.ErrUnchecked) {
+			unasked = provider.callFor(dial.Once(cmd.Context()), w, own.Store().LookForLaterCopy)
 			refunds, err = w.Refunds()
+		}
+		if errors.Is(err, wallet.ErrUnchecked) {
+			cmd.PrintErrf("The cluster has not said whether this file is an old copy, so pay what is unchecked only with kestrel wallet refund: %v\n", unasked)
+			err = nil
 		}
 		b := book{columns: []string{"time", "amount", "reference", "state", "coin", "refunded_by", "mismatch"}}
 		for _, r := range refunds {
@@ -175,6 +179,8 @@ func refundsCommand() *cobra.Command {
 
 func refundState(r wallet.Refund) string {
 	switch {
+	case r.Unchecked:
+		return "unchecked"
 	case r.Payment == nil && !r.Doubtful:
 		return "owed"
 	case r.Payment != nil && r.Payment.Pending():
@@ -195,7 +201,7 @@ func refundCommand() *cobra.Command {
 	paying := addPaying(cmd)
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		refunds, err := p.wallet.Refunds()
-		if err != nil {
+		if err != nil && !errors.Is(err, wallet.ErrUnchecked) {
 			return err
 		}
 		options := paying.begin()

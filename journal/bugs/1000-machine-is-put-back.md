@@ -1,6 +1,6 @@
 # 1000. A wallet whose whole machine is put back pays and sells twice
 
-Mended, but for reads without the cluster. 2027-01-09. Listed as K2 and K17, by a review of the known issues. It is also the rest of [846](846-mirror-returns.md).
+Mended. 2027-01-09. Listed as K2 and K17, by a review of the known issues. It is also the rest of [846](846-mirror-returns.md).
 
 ## How it showed
 
@@ -22,7 +22,7 @@ The store leaves [marks](../wallet-marks.md) at the cluster, and looks for a lat
 ## Tests
 
 `TestAWalletWhoseWholeMachineIsPutBackPaysNoKeyAgain`, `TestTwoMirrorsOnTwoMachinesDoNotBothSell`, and the rest of `wallet/fence_test.go`.
-`TestAnOldCopyListsNoPaidRefundAsOwed` shows the last, and fails.
+`TestAnOldCopyListsNoPaidRefundAsOwed` showed the last, which [is mended](#reads-without-the-cluster).
 
 ## Cost
 
@@ -61,8 +61,19 @@ The tests are in `wallet/salemark_test.go`, and `TestTheServiceShowsNoRequestAsP
 The cost is availability. A store makes no sale while both twins need groups that are away, while it reaches only one site, or while its limit is too low for a look and a mark in 20 s.
 Marks are left in order, so one that is stuck holds up the store's sales until the next expiry, which is up to half a window.
 
-What is left: a payment is reported without its mark, since it has settled by then. Reads with no cluster show a sale as soon as it is saved (`TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` fails).
+What is left: a payment is reported without its mark, since it has settled by then. Reads with no cluster show a sale as soon as it is saved (`TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` failed).
 
 ## Since turns
 
-[Turns](../one-fence.md) have replaced marks. A payment is sent only after its turn is won, and a turn never expires. `TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice` now passes. Reads without the cluster still show whatever the copy has.
+[Turns](../one-fence.md) have replaced marks. A payment is sent only after its turn is won, and a turn never expires. `TestAStoreThatIsLostWhileItsMarksFailDoesNotPayTwice` now passes.
+
+## Reads without the cluster
+
+2027-01-10. Two reads gave an answer that only the cluster could bear out. Each now gives none until it has.
+
+- **A request is not paid while its sale is open.** `Request`, `Requests`, `NewRequest`, the commands and the service's books call it *pending*. Before, two copies could both show it as paid.
+  So something must close a sale that a crash leaves open. `Resume`, `Check` and `Maintain` do, and so does showing the receipt again, which gives `ErrReceived` only after that. The copy that loses then has the request as doubtful, which the command now prints too.
+- **`Refunds` calls nothing owed until the store has looked** since it was opened. It returns its list with `ErrUnchecked`, so a released program stops. The command asks the cluster, and otherwise prints `unchecked`. The service looks, or says to try again.
+  A new state with no error would read as "owed" to those programs, and "doubtful" tells the merchant to pay the address.
+
+The tests are in `wallet/offline_test.go`, and each half has a planted bug. A list is still only as late as the store's last look, which a service makes every five seconds. `PayRefund` needs a turn, so it never pays twice.
