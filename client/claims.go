@@ -20,7 +20,7 @@ import (
 type Claim = claims.Claim
 
 // WriteClaimsSince writes the file that the operator asks for before a restore, signed with the provider's credential. It needs no cluster.
-// The list must have every payment from some time until now, and the file says so.
+// The list must have every payment from some time until now, and the file says so. For a journal, ask [JournalReaches] first.
 func WriteClaimsSince(w io.Writer, config Config, since time.Time, list iter.Seq2[Claim, error]) (count int, _ error) {
 	return writeClaims(w, config, claims.Period{Since: since.Unix(), Written: time.Now().Unix()}, list)
 }
@@ -88,6 +88,16 @@ func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 			}
 		}
 	}
+}
+
+// JournalReaches reports whether a journal has a line from before some time. If not, it may have been begun since, so write its claims with [WriteClaims].
+func JournalReaches(dir string, since time.Time) bool {
+	for line, err := range journalLines(dir, since) {
+		if err == nil && !line.recent {
+			return true
+		}
+	}
+	return false
 }
 
 type journalLine struct {

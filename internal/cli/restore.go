@@ -126,6 +126,9 @@ func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
 	// Use it if the plan names replicas without anchors, and you know their disks' history. See journal/restore.md.
 	flags.Var(&vouched, "vouch", "give your word that the retired replicas of these sites, which have lost their anchors, had disks that had not gone back")
 	flags.StringVar(&o.Claims, "claims", "", "a directory with the files that providers wrote with kestrel wallet claims")
+	// This dates the disaster where no retired node does. It is off because only the operator knows. See journal/bugs/902-short-file-of-claims.md.
+	flags.Func("stopped-by", "if no node was retired: a `time` by which the old cluster had stopped for good, like 2027-01-08T11:00:00Z",
+		func(text string) error { return o.StoppedBy.UnmarshalText([]byte(strings.TrimSpace(text))) })
 	// This redoes a claim that the logs cannot settle. It is off because a wrong choice revives a payment that was never confirmed.
 	// Use it once the providers or the issuer have said which one was. See journal/restore.md.
 	chosen := flags.StringSlice("choose", nil, "the id of a claim that beats its rivals, or of a claimed order that the issuer's books have")

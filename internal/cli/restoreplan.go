@@ -83,6 +83,9 @@ func describePlan(p restore.Plan) string {
 	listIn(t, "SHARDS' PARTS OF CONFIRMED PAYMENTS THAT ARE LOST, since nobody has claimed them", p.UnclaimedShares, values)
 	if p.Span != (protocol.Span{}) {
 		listIn(t, "PROVIDERS THAT HAVE SENT NO CLAIMS, or not all since "+unixTime(p.ClaimsSince)+", and whose last payments may be lost", p.Silent, asItIs)
+		listIn(t, "WALLET FILES WHOSE LAST PAYMENTS MAY BE LOST, so ask every provider for the claims of these stores", p.UnclaimedStores, func(s restore.StoreReport) string {
+			return s.Store + map[bool]string{true: " has given claims from an old copy, or too soon", false: " has given no claims"}[s.Outdated]
+		})
 	}
 	listIn(t, "Notes", p.Notes, asItIs)
 	listIn(t, "A BUILD IS REFUSED until three replicas of each of these are retired or destroyed", p.Unfenced, asItIs)

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/provider/turn"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -55,7 +56,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 	journal := flags.String("journal", "", "take the payments from this directory, which a program has as its client's Journal, and not from a wallet")
 	to := flags.String("out", "", "the file to write, which must not exist")
 	cmd.MarkFlagRequired("out")
-	write := func(whole bool, list func(time.Time) iter.Seq2[client.Claim, error]) error {
+	write := func(whole bool, store string, list func(time.Time) iter.Seq2[client.Claim, error]) error {
 		from, err := since()
 		if err != nil {
 			return err
@@ -73,7 +74,11 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 			return err
 		}
 		asJSON, _ := flags.GetBool("json")
-		return (&printer{cmd, asJSON}).print(map[string]any{"path": *to, "claims": count}, "Wrote %s to %s. Send it to the operator.", plural(count, "claim"), *to)
+		view, whose := map[string]any{"path": *to, "claims": count}, ""
+		if store != "" {
+			view["store"], whose = store, " The plan knows this wallet file as store "+store+"."
+		}
+		return (&printer{cmd, asJSON}).print(view, "Wrote %s to %s. Send it to the operator.%s", plural(count, "claim"), *to, whose)
 	}
 	fromWallet := withStore(cmd, func(s walletFile, _ *printer, _ []string) error {
 		from, err := since()
@@ -84,7 +89,15 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		if mayLack {
 			lack = errors.New("the wallet has lost some of its history, so the file may lack payments: use its latest copy, or send this file and tell the operator so")
 		}
-		return cmp.Or(write(lack == nil, func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) }), lack)
+		last, err := s.ClaimTurn()
+		if err != nil {
+			return err
+		}
+		store := ""
+		if advance, none := turn.Decode(last.Turn); none == nil {
+			store = advance.Key.String()
+		}
+		return cmp.Or(write(lack == nil, store, func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, last, from) }), lack)
 	}).RunE
 	cmd.MarkFlagsMutuallyExclusive("journal", "wallet")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -96,7 +109,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 			return err
 		}
 		whole, damage := inspectJournal(cmd, *journal, from)
-		return cmp.Or(write(whole, func(from time.Time) iter.Seq2[client.Claim, error] {
+		return cmp.Or(write(whole, "", func(from time.Time) iter.Seq2[client.Claim, error] {
 			return func(yield func(client.Claim, error) bool) {
 				for claim, err := range client.ReadJournal(*journal, from) {
 					if !errors.Is(err, client.ErrJournalLine) && !yield(claim, err) {
@@ -121,12 +134,16 @@ func inspectJournal(cmd *cobra.Command, dir string, since time.Time) (whole bool
 			damage = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
 		}
 	}
+	if damage == nil && !client.JournalReaches(dir, since) {
+		cmd.PrintErrf("%s has no payment from before %s, so it may have been begun late, as in a new container. If the program paid nothing before its first line, tell the operator so.\n", dir, unixTime(since.Unix()))
+		return false, nil
+	}
 	return damage == nil, damage
 }
 
-func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
+func claimsOf(s walletFile, lastTurn client.Claim, since time.Time) iter.Seq2[client.Claim, error] {
 	return func(yield func(client.Claim, error) bool) {
-		if !yield(s.ClaimTurn()) {
+		if !yield(lastTurn, nil) {
 			return
 		}
 		for cursor, more := "", true; more; more = cursor != "" {

@@ -70,7 +70,9 @@ func TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon(t *testing.T) {
 		time.Sleep(time.Until(backupEnded.Add(time.Hour)))
 		d.time = time.Now().Unix()
 		d.claimAt("default", backupEnded.Add(time.Minute))
-		plan := must(d.Plan(t.Context(), d.claimAt("other", time.Now(), d.transfer(1, d.coinAt(0)))))
+		o := d.claimAt("other", time.Now(), d.transfer(1, d.coinAt(0)))
+		o.StoppedBy = backupEnded // wrongly
+		plan := must(d.Plan(t.Context(), o))
 		if plan.Redone != 1 || !slices.Equal(plan.Silent, []string{"default"}) || !strings.Contains(plan.Notes[0], "was written at") {
 			t.Errorf("%d are redone, %v are silent, and the notes are %q", plan.Redone, plan.Silent, plan.Notes)
 		}

@@ -72,7 +72,8 @@ type Ledger struct {
 
 	mu      sync.Mutex
 	closers []func()
-	turns   []turn.Held // from the end of each shard's log, and from claims
+	// The stores' turns, at the ends of the shards' logs and in the claims.
+	loggedTurns, claimedTurns []turn.Held
 }
 
 // NewLedger returns one that has yet to be worked out. The caller closes it.

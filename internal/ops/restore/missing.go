@@ -23,8 +23,14 @@ func (p *planning) judgeClaimFiles() {
 	for _, name := range p.revoked {
 		p.note("%s has no credential left. If it could still pay after %s, give it a new one with which to sign its claims, as docs/restore.md says.", name, instant(p.ClaimsSince))
 	}
-	stopped := p.stoppedAt().Unix()
+	stopped, undated := p.stoppedAt().Unix(), len(p.records) == 0 && p.StoppedBy.IsZero()
+	if undated && len(p.input.Claims) > 0 {
+		p.note("No node was retired, so nothing shows that the files of claims were written after the old cluster's end. Give --stopped-by, with a time by which it had stopped for good.")
+	}
 	for _, f := range p.input.Claims {
+		if undated {
+			p.Silent = append(p.Silent, f.Provider)
+		}
 		var lack string
 		switch {
 		case f.Covers == claims.Period{}:
@@ -43,9 +49,10 @@ func (p *planning) judgeClaimFiles() {
 	p.Silent = slices.Compact(p.Silent)
 }
 
-// stoppedAt returns when the last node was retired, so that no slow clock can hide a payment. Without records, it knows only when the backup last heard of them,
-// and the earliest at which each redone claim can have been admitted. That is never after now, so a file that is written again always passes.
-func (p *planning) stoppedAt() (at time.Time) {
+// stoppedAt returns when the last node was retired, so that no slow clock can hide a payment. The operator's word can put it later, as can when the backup last heard of them,
+// and the earliest at which each redone claim can have been admitted. None is after now, so a file that is written again always passes.
+func (p *planning) stoppedAt() time.Time {
+	at := p.StoppedBy
 	for _, r := range p.records {
 		if r.At.After(at) {
 			at = r.At

@@ -56,6 +56,8 @@ type Options struct {
 
 	Claims string // a directory with providers' files, if any
 	Chosen []money.ID
+	// StoppedBy is a time by which the old cluster had stopped, by the operator's word. Without it or a record, any file of claims may have been written too soon.
+	StoppedBy time.Time
 }
 
 // A Plan is what a build would make.
@@ -147,6 +149,9 @@ func (d *Desk) gather(ctx context.Context, o Options) (*planning, error) {
 	keys, err := d.Cluster.OfflineCoinKeys(d.Offline)
 	if err != nil {
 		return nil, fmt.Errorf("%w. Run this where offline/ is, or name that with --offline", err)
+	}
+	if time.Until(o.StoppedBy) > 0 {
+		return nil, fmt.Errorf("--stopped-by is after this machine's clock, which says %s: correct one or the other", instant(time.Now().Unix()))
 	}
 	p := &planning{Desk: d, Options: o}
 	p.input = Input{Machines: backup.MachinesOf(d.Cluster, keys), Keys: keys, Minted: d.Cluster.Genesis.Minted, Chosen: o.Chosen, Now: time.Now()}

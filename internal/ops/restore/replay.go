@@ -179,7 +179,7 @@ func (w *Ledger) replayShard(ctx context.Context, log *Log, out chan<- shardNews
 		return nil, err
 	}
 	w.noteLevel(f.Level())
-	w.noteTurns(f.Turns())
+	w.noteTurns(&w.loggedTurns, f.Turns()...)
 	return f.OwnedThroughout(), send(ctx, out, shardNews{parts: f.Unclosed()})
 }
 

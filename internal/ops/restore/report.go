@@ -35,6 +35,8 @@ type Report struct {
 	Level release.Level `json:"cluster_level"`
 	// ClaimsSince is the Unix time from which claims are needed, if Span is not empty.
 	ClaimsSince int64 `json:"claims_since"`
+	// UnclaimedStores are then the wallet files whose last payments may be lost. The cluster does not know whose they are.
+	UnclaimedStores []StoreReport `json:"unclaimed_stores"`
 
 	// OnOneSitesWord lists, under each retired replica, the proven payments that rest on entries which no other site has.
 	OnOneSitesWord map[protocol.Node][]PaymentReport `json:"on_one_sites_word"`
@@ -62,6 +64,13 @@ type ClaimReport struct {
 	Order      bool     `json:"order"`     // of the issuer's
 	Succession bool     `json:"succession"`
 	PaymentReport
+}
+
+// A StoreReport names a wallet's store that has taken a turn which no claim has reached.
+type StoreReport struct {
+	Store string `json:"store"` // as its `kestrel wallet claims` prints it
+	// Outdated says that it has given claims, but from an old copy or too soon.
+	Outdated bool `json:"outdated"`
 }
 
 // An OrderReport is for comparing with the issuer's books.
@@ -187,6 +196,7 @@ func (w *Ledger) describe(claims []*claim) {
 			lead = max(lead, h.end.lead)
 		}
 		r.ClaimsSince = max(r.Span.From-w.Machines.Limits.WindowSeconds-lead, 0) // since a client's journal goes by the time of confirmation
+		r.UnclaimedStores = w.unclaimedStores()
 	}
 }
 

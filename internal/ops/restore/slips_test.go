@@ -20,7 +20,7 @@ func (d *desk) claimAs(authority *pki.Authority, provider string, p *pay) (resto
 	credential, file := must(authority.Issue(protocol.Provider, provider)), must(os.CreateTemp(d.dir, "claims"))
 	defer file.Close()
 	must(client.WriteClaimsSince(file, d.Cluster.ClientConfig(credential, 0), time.Unix(0, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
-	return restore.Options{Claims: file.Name()}, credential
+	return restore.Options{Claims: file.Name(), StoppedBy: time.Unix(d.time, 0)}, credential
 }
 
 func (d *desk) issuing() *pki.Authority { return must(pki.LoadAuthority(d.Cluster.AuthorityPath())) }

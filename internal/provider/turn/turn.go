@@ -17,6 +17,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,8 @@ import (
 
 // A Key names a store. It is the public half of an Ed25519 key that signs nothing but advances.
 type Key [ed25519.PublicKeySize]byte
+
+func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
 // Place decides which range has the key's turn, as a coin's hash does.
 func (k Key) Place() [sha256.Size]byte { return sha256.Sum256(k[:]) }
