@@ -996,3 +996,4 @@ Three readers who wrote none of these changes judged them.
 | `TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut`, `TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces`, `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`, `BenchmarkView` | A large range is now [sorted off the loop](the-shards-loop.md), so they also run the shard's `Effects.Work`. The third compares folded hashes, as the pieces now hold those, and also requires their digest to be right. | verdict: awaited |
 | `TestAnOldCopyListsNoPaidRefundAsOwed`, `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` | They were expected failures, and now pass. The first wanted the refund called doubtful, and now wants the list refused, and the refund doubtful after a look ([1000](bugs/1000-machine-is-put-back.md#reads-without-the-cluster)). The second also tries three other reads. | verdict: awaited |
 | `keepBooks` | Its `wallet refunds` names the cluster, without which a refund is no longer called owed. No assertion changed. | verdict: awaited |
+| `TestARecordSaysWhenTooFewSitesHaveToldTheTime`, `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock` | A record now marks that it knows the sites' time, and not that it does not ([1469](bugs/1469-backups-clock-sets-the-restored-time.md)). The second's record has no mark, like one of 1952eb96. No assertion changed. | verdict: awaited |

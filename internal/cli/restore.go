@@ -140,7 +140,7 @@ func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
 	// This allows a second build of one ledger. It is off because a bundle of the first that is kept would found a second cluster on its
 	// date. Use it if the first was built by a clock that was too far ahead to wait for. See journal/bugs/1720-restored-time-is-ahead.md.
 	flags.StringVar(&o.InsteadOf, "instead-of", "", "give your word that all bundles and nodes of this build, which is dated in the future, are destroyed")
-	// This answers a doubt for which a plan has been refused. It is off because only a backup of 1bac1a95, or one that had heard under three sites, can leave it. See journal/bugs/1469-backups-clock-sets-the-restored-time.md.
+	// This answers a doubt for which a plan has been refused. It is off because only a backup of an earlier release, or one that had heard under three sites, can leave it. See journal/bugs/1469-backups-clock-sets-the-restored-time.md.
 	flags.Func("backup-clock-behind", "the `duration` by which the backup's clock was slow, like 30m or 0s; needed only if the plan asks", func(text string) error {
 		behind, err := time.ParseDuration(strings.TrimSpace(text))
 		o.BackupBehind = &behind

@@ -35,7 +35,8 @@ The test is `TestAnEarlierBackupsSlowClockDoesNotPutTheRestoredTimeAhead`.
 A second reader found the bug again in a new store. If the backup starts while three sites are away, it fetches the ends of the logs from the other two, and cannot know the sites' lead.
 It wrote zero, which a restore took for their word. A reboot in the disaster is also just when a clock goes wrong.
 
-Such a record now says `few_sites`, and leaves the same doubt as one of 1bac1a95. Earlier releases ignore the field. Going by the two sites instead would let two wrong clocks drop a true lead.
+A record now says `clocks_compared` if it knows the lead. A lead of zero without that leaves the same doubt as a record of 1bac1a95. Earlier releases ignore the field. Going by the two sites instead would let two wrong clocks drop a true lead.
 The tests are `TestARecordSaysWhenTooFewSitesHaveToldTheTime` and `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock`.
 
-A record that 1952eb96 wrote in that state cannot be told from a sound one.
+We first marked the doubtful records instead, which left those of 1952eb96 to pass for sound. Marking the sound ones doubts them all.
+That costs a store of 1952eb96 one flag, and only if it shows a lead of over a window. The second test now has a record of that release, and failed with the first mark.

@@ -19,7 +19,7 @@ func TestARecordSaysWhenTooFewSitesHaveToldTheTime(t *testing.T) {
 			}
 			r.shipFrom(nodes, time.Hour)
 			time.Sleep(10 * second)
-			if got := r.newest().FewSites; got != few {
+			if got := !r.newest().ClocksCompared; got != few {
 				t.Errorf("the record says %t, want %t", got, few)
 			}
 		})

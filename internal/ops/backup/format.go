@@ -150,8 +150,8 @@ type Record struct {
 	Alarms map[string]Alarm `json:"alarms,omitempty"`
 	// SitesLead is how far most sites' clocks were ahead of the backup's, by which the other times are.
 	SitesLead time.Duration `json:"sites_lead_ns,omitzero"`
-	// FewSites says that too few had answered since the backup's start for it to know that.
-	FewSites bool `json:"few_sites,omitzero"`
+	// ClocksCompared says that enough had answered since the backup's start for it to know that. No earlier release says so.
+	ClocksCompared bool `json:"clocks_compared,omitzero"`
 	// Identified says that the store's identity has been written. An earlier release wrote none.
 	Identified bool `json:"identified,omitzero"`
 }

@@ -226,7 +226,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	}
 	record := *next
 	lead, known := s.Nodes.SitesLead()
-	record.At, record.SitesLead, record.FewSites = time.Now().UTC(), lead, !known
+	record.At, record.SitesLead, record.ClocksCompared = time.Now().UTC(), lead, known
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
 }

@@ -32,7 +32,7 @@ type StoredLog struct {
 	Ended string           // why the log ends before what the store lists, if it does
 	// Complete says that the group was drained and removed, and that all its log is here.
 	Complete bool
-	// OneClock says that At is by the backup's clock, which it did not compare with the sites': it was of 1bac1a95, or had heard too few.
+	// OneClock says that At is by the backup's clock, which it may not have compared with the sites': it was of an earlier release, or had heard too few.
 	OneClock bool
 
 	sitesLead time.Duration // see [Record.SitesLead]
@@ -48,9 +48,9 @@ func (l *StoredLog) ListedAt(now time.Time) time.Time {
 	return l.At
 }
 
-// takeClocks goes by the mark of an identity, which came with the same release as the sites' lead. A lead of zero is not written.
+// takeClocks doubts a bare lead of zero, which is also what 1952eb96 wrote when it did not know.
 func (l *StoredLog) takeClocks(r Record) {
-	l.sitesLead, l.OneClock = r.SitesLead, r.FewSites || r.SitesLead == 0 && !r.Identified
+	l.sitesLead, l.OneClock = r.SitesLead, r.SitesLead == 0 && !r.ClocksCompared
 }
 
 // NewLog returns the log of a group of which the store has only the files of its first checkpoint, if those.

@@ -129,7 +129,7 @@ func TestABackupThatHeardTwoSitesDoesNotVouchForItsClock(t *testing.T) {
 	d.pass(trueTime.Unix() - d.time)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(trueTime.Add(-lag)))
-		d.Next.Identified, d.Next.FewSites = true, true
+		d.Next.Identified = true // which makes it a record as 1952eb96 wrote it, too
 		d.Append(home, d.entries[home][d.shipped[home]].Data)
 		check(d.Flush(t.Context()))
 		time.Sleep(2 * lag)
