@@ -37,7 +37,7 @@ func serve(t *testing.T, ready bool) string {
 	report := health.Report{
 		Node: self, Ready: ready, Disk: &health.Disk{}, Replica: &health.Replica{State: "leading"}, Coordinator: &health.Coordinator{BadStamps: []health.BadStamp{{Validator: self, Checker: self}}, LacksKeys: []protocol.Node{self}}, Shard: &health.Shard{Coins: 7},
 		Validator: &health.Validator{LastAudit: &health.Audit{}, Providers: map[string]health.Provider{"bank": {Shed: 3}}},
-		Unreached: []protocol.Node{self}, GroupsInService: []string{"shard-0"},
+		Unreached: []protocol.Node{self}, GroupsInService: []string{"shard-0"}, SitesToSpare: new(2),
 		Backups: []health.Backup{{Name: "default"}},
 	}
 	report.Validator.Waits.Add(90*time.Millisecond, 2)

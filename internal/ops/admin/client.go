@@ -195,17 +195,24 @@ func (c *Client) GatherAt(ctx context.Context, endpoints map[protocol.Node]clust
 
 // gather returns an error too if our credential is refused at more sites than take it. A refusal is not silence.
 func (c *Client) gather(ctx context.Context, endpoints map[protocol.Node]cluster.Endpoint) ([]health.Report, error) {
+	return c.gatherFrom(ctx, endpoints, "/status")
+}
+
+func (c *Client) gatherFrom(ctx context.Context, endpoints map[protocol.Node]cluster.Endpoint, path string) ([]health.Report, error) {
 	nodes := slices.SortedFunc(maps.Keys(endpoints), protocol.Node.Compare)
 	reports, errs := make([]health.Report, len(nodes)), make([]error, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {
 		asking.Go(func() {
-			var report health.Report
-			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: "/status"})
+			var report watchedReport
+			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: path})
 			errs[i] = err
 			if err == nil && json.Unmarshal(body, &report) == nil && report.Node == n {
 				report.Serial, report.ReceivedAt = n.Serial(endpoints[n].Generation), time.Now()
-				reports[i] = report
+				if len(report.Blocked) > 0 {
+					report.NotePings(nil, report.Blocked)
+				}
+				reports[i] = report.Report
 			}
 		})
 	}

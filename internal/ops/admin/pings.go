@@ -184,6 +184,13 @@ func (w *wayWatch) report() health.Report {
 	return r
 }
 
+// blocked returns the nodes that gave no answer the last time.
+func (w *wayWatch) blocked() []protocol.Node {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unreached
+}
+
 func (w *wayWatch) ping(nodes []protocol.Node) {
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
