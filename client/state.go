@@ -43,7 +43,10 @@ func (c *Client) openState() error {
 		err = makeWritable(dir)
 	}
 	if err == nil {
-		c.state = stateDir(dir)
+		// A directory that the environment names is somebody's choice. Any other state is still worth keeping while the container lasts.
+		if c.state = stateDir(dir); namedStateHome() == "" && durable.IsFleeting(dir) {
+			c.homeless = fmt.Errorf("%s is in memory, or would be lost with its container", dir)
+		}
 		return nil
 	}
 	slog.Warn("the Kestrel client has nowhere to keep its state: set Config.StateDir", "error", err)
@@ -56,12 +59,20 @@ func (c *Client) checkKept(byCaller bool) error {
 	if byCaller || c.journal != nil || c.homeless == nil {
 		return nil
 	}
-	return fmt.Errorf("%w\nThis program has nowhere to keep one (%v). Name a lasting directory in Config.StateDir, or set Config.Stateless if you store each payment's bytes", ErrJournal, c.homeless)
+	return fmt.Errorf("%w\nThis program has nowhere to keep one (%v). Name a lasting directory in Config.StateDir or XDG_STATE_HOME, or set Config.Stateless if you store each payment's bytes", ErrJournal, c.homeless)
+}
+
+// namedStateHome returns the directory that the environment names for programs' state, or "".
+func namedStateHome() string {
+	if base := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(base) {
+		return base
+	}
+	return ""
 }
 
 func defaultStateDir(config Config) (string, error) {
-	base := os.Getenv("XDG_STATE_HOME")
-	if !filepath.IsAbs(base) {
+	base := namedStateHome()
+	if base == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
 			return "", err
