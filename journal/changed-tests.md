@@ -997,3 +997,6 @@ Three readers who wrote none of these changes judged them.
 | `TestAnOldCopyListsNoPaidRefundAsOwed`, `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` | They were expected failures, and now pass. The first wanted the refund called doubtful, and now wants the list refused, and the refund doubtful after a look ([1000](bugs/1000-machine-is-put-back.md#reads-without-the-cluster)). The second also tries three other reads. | verdict: awaited |
 | `keepBooks` | Its `wallet refunds` names the cluster, without which a refund is no longer called owed. No assertion changed. | verdict: awaited |
 | `TestARecordSaysWhenTooFewSitesHaveToldTheTime`, `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock` | A record now marks that it knows the sites' time, and not that it does not ([1469](bugs/1469-backups-clock-sets-the-restored-time.md)). The second's record has no mark, like one of 1952eb96. No assertion changed. | verdict: awaited |
+| `TestAPlanNamesAProviderThatHasLeftAWalletOut` | It was an expected failure whose two wallets had no turns, so that no input showed the second. `TestAPlanNamesAWalletThatIsLeftOutOrClaimedFromAnOldCopy` takes its place. `TestARestoreLosesNoPaymentOfASilentProvider` still shows the rest ([902](bugs/902-short-file-of-claims.md#what-no-restore-can-see)). | verdict: awaited |
+| `claimAs`, `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`, `TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon` | They say when the cluster stopped, without which a plan with no records now names every provider. That time is no later than what each already had, so no assertion changed. | verdict: awaited |
+| `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | verdict: awaited |

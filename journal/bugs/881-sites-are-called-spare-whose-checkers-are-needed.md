@@ -1,6 +1,6 @@
 # 881. The status calls a site spare whose checkers are the only ones that work
 
-Mended in part. 2027-01-09. It is X18 and X19 in the list of bugs at 1bac1a95, and broke A1 and A4.
+Mended. 2027-01-09. It is X18 and X19 in the list of bugs at 1bac1a95, and broke A1 and A4.
 
 ## How it showed
 
@@ -40,3 +40,19 @@ A second tester found three more, all now mended.
 
 Two of that tester's leads are settled too. Replicas whose archives are away now count as voters in the alerts. And `remove-checker` and `remove-validator` were rightly refused, by our reading of the runs:
 in one, the checker that would remain could call nobody, and in the other a leader of 1bac1a95 could reach none of the remaining nodes.
+
+## The cure for the alerts
+
+2027-01-10. PromQL cannot try every set of sites, so the rule now runs where it is written. A replica of the map that is scraped asks every node for its report, with the pings that have failed for that node's own metrics.
+It exports `Status.SitesToSpare` as `kestrel_sites_to_spare`. `KestrelCannotLoseASite` and the dashboard go by the middle one of the five, so a replica that is cut off or stolen decides nothing.
+
+| option | why not |
+|---|---|
+| Have cron run `kestrel status` for a text file. | It needs an operator's credential on the monitor's host, and is off unless somebody sets it up. |
+| Only the map's leader surveys. | The figure would vanish with the map's majority, and rest on one site's word. |
+| Delete the older alerts. | They name the group, and work while the map's replicas are down, or of an earlier release. |
+
+It costs each node one more request from each of five replicas, at most every ten seconds, and only while those are scraped. The survey has its own connections, and does not count as a job's question.
+The figure is one survey old. It has neither the status's test payments nor its call at each validator's API port, which show what the operator's own machine can reach. A node of an earlier release adds no pings to its report.
+
+The test is `TestTheMetricsSpareNoSiteThatTheStatusDoesNot`, in which three sites' validators cannot reach the shard, and one case of `deploy/alerts_test.yml`.

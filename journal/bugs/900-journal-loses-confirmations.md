@@ -69,3 +69,8 @@ The default journal is still bounded, and its claims then say which time they la
 
 The three tests fail on the old code. A second reader found no command, service file or example that sends without a home: the wallet says that it keeps every payment and mark.
 The bound and the container are back in the known issues, since they still lose claims.
+
+## The container, and the bound
+
+2027-01-10. We were wrong that a client cannot tell. On Linux, `statfs` shows a home that is in memory or in a container's own layer. Such a program is now treated like one with no home, unless `XDG_STATE_HOME` or `Config.StateDir` names the place
+(`TestAProgramWhoseHomeWillBeLostSendsOnlyWhatIsKept`, which tries memory, and not a container). A volume that is thrown away looks like any disk. Then the provider has lost its claims, and [the plan says so](902-short-file-of-claims.md#the-cure).

@@ -365,7 +365,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [872](872-backup-stays-on-an-old-map.md) | A backup stays on an old map, and is called sound | mended |
 | [873](873-restart-drops-a-backups-log.md) | A replica that restarts drops the log that a stopped backup needs | mended in part |
 | [880](880-replacing-the-authority-takes-the-map-back.md) | Replacing the authority takes the map back to an old version | mended |
-| [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended in part |
+| [881](881-sites-are-called-spare-whose-checkers-are-needed.md) | The status calls a site spare whose checkers are the only ones that work | mended |
 | [882](882-a-third-checker-is-never-used.md) | Replacing the checkers stops payments | mended |
 | [883](883-one-node-holds-up-a-job.md) | One node that is partly cut off holds up a job for ever | mended, but for the cases at the end |
 | [884](884-the-status-is-critical-while-test-payments-settle.md) | The status is critical while its own test payments settle | mended |
@@ -374,7 +374,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [887](887-the-status-and-alerts-miss-faults-of-disks-and-clocks.md) | The status and the alerts misjudge some faults of disks and clocks | mended |
 | [900](900-journal-loses-confirmations.md) | The Go client's journal loses confirmed payments | mended |
 | [901](901-lost-mint-hides-a-lost-redeem.md) | A lost mint hides a lost redeem from a restore | mended |
-| [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended in part |
+| [902](902-short-file-of-claims.md) | An old or short file of claims speaks for its provider | mended, but for a sender that takes no turns |
 | [903](903-longer-retention-before-a-finalise.md) | A longer retention is ignored before, and across, a finalise | mended |
 | [904](904-power-cut-after-a-move.md) | A power cut just after directories were moved loses them | mended |
 | [905](905-old-directory-empties-the-archive.md) | One start on an old directory empties the archive | mended |
@@ -387,7 +387,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [912](912-restore-with-a-wrong-clock.md) | A restore believes its machine's clock | mended |
 | [913](913-retention-dated-ahead.md) | A retention that is dated ahead lets a later leap delete outcomes | mended |
 | [914](914-audit-behind-a-stuck-move.md) | An audit behind a move that is stuck never says "try again" | mended |
-| [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended, but for reads without the cluster |
+| [1000](1000-machine-is-put-back.md) | A wallet whose whole machine is put back pays and sells twice | mended |
 | [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
 | [1002](1002-lists-begun-in-an-outage.md) | Two lists that began in an outage both pay their shared lines | mended |
 | [1003](1003-give-up-pays-the-list.md) | Giving a list up pays it | mended |
