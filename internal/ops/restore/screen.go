@@ -19,7 +19,7 @@ const (
 	RivalOfProven Verdict = "it shares an input with a proven payment"
 	RivalOfAClaim Verdict = "it shares an input with another claim, and neither is proven or chosen"
 	UnchosenOrder Verdict = "it is an order of the issuer's that nothing proves: choose it if the issuer's books have it"
-	NeverAnswered Verdict = "nothing but its provider's word shows that it was confirmed"
+	NeverAnswered Verdict = "it had no answer, and nothing shows that it was confirmed"
 )
 
 // A screening is the search for what proves or refutes each claim.
@@ -162,7 +162,7 @@ func (s *screening) gapFillers(claims []*claim) (fillers []*claim) {
 			c.verdict = LacksAnInput
 		case c.order != nil && !slices.Contains(s.Chosen, c.id):
 			c.verdict = UnchosenOrder
-		case slices.Contains(s.Chosen, c.id):
+		case c.asserted || slices.Contains(s.Chosen, c.id):
 			fillers = append(fillers, c)
 		default:
 			c.verdict = NeverAnswered
