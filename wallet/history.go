@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -88,10 +87,6 @@ func (h history) mayLackDated(unix int64) bool {
 
 // checkKeyIsNew is for a key that has no row.
 func (a account) checkKeyIsNew(info client.Info, key callerKey, made time.Time) error {
-	if a.mayLackAnything() { // only a date that is part of the key cannot change between repeats
-		prefix, _, _ := strings.Cut(key.Name, "/")
-		made, _ = time.Parse(time.RFC3339, prefix)
-	}
 	switch h := a.history(info); {
 	case key.Name == "":
 	case a.mayLackAnything() && a.tx.Get(a.key(refusedTable, []byte(key.Name))) != nil:
@@ -99,7 +94,7 @@ func (a account) checkKeyIsNew(info client.Info, key callerKey, made time.Time) 
 	case made.After(clusterTime(h.info).Add(callerClockError)):
 		return passing(errors.New("the key is dated in the future: set the caller's clock"))
 	case h.mayLackSince(made.Unix()):
-		return mark(fmt.Errorf("the key %q is not dated after the wallet lost some of its history, so %w: if the key is newer, begin it with the time at which it was made, and a slash; if not, ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
+		return mark(fmt.Errorf("the key %q is not dated after the wallet lost some of its history, so %w: if the key is newer, say when it was made; if not, ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
 	}
 	return nil
 }

@@ -38,15 +38,3 @@ func TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid(t *testing.T) {
 		t.Error("the request is unpaid")
 	}
 }
-
-// The same caller, once it has been told to put the date in the key.
-func TestAForgottenKeyThatIsPrefixedAfreshPaysNoMore(t *testing.T) {
-	l := newLedger()
-	w := open(t, putBackAfterPaying(t, l))
-	w.Check(t.Context(), l)
-	check(errors.Join(w.Accept(), w.Check(t.Context(), l)))
-	l.elapsed = time.Minute
-	if w.Pay(t.Context(), l, stranger, 5, wallet.WithKey(time.Now().Add(l.elapsed).UTC().Format(time.RFC3339)+"/k")); heldBy(l, stranger) != 5 {
-		t.Errorf("the payee of 5 has %d", heldBy(l, stranger))
-	}
-}
