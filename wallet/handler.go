@@ -218,7 +218,7 @@ func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) 
 	})}, err
 }
 
-func (h handler) makeRequest(ctx context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
+func (h handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
 	now := timeOfDay(h.cluster.Info())
 	expires := now.Add(DefaultRequestLife)
 	if in.Expires != nil {
@@ -231,9 +231,6 @@ func (h handler) makeRequest(ctx context.Context, w *Wallet, in *walletapi.MakeR
 		options = append(options, WithProvider(h.Provider))
 	}
 	r, err := w.newRequest(in.Reference, in.Amount, now, expires, options...)
-	if err == nil { // so that any copy which lacks the request is stale
-		err = w.takeTurnSoon(ctx, h.cluster)
-	}
 	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
 }
 
