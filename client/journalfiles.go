@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -91,9 +92,7 @@ func (f *journalFiles) checkPlace() error {
 var syncDir = durable.SyncDir
 
 func (f *journalFiles) start() (err error) {
-	if f.end(); f.checkRoom() != nil {
-		return f.checkRoom()
-	}
+	f.end()
 	if f.file, err = os.CreateTemp(f.dir, recordsPattern); err != nil {
 		return err
 	}
@@ -127,6 +126,7 @@ func (f *journalFiles) removeOld(confirmed []byte) {
 		return
 	}
 	f.swept = true
+	defer f.trim()
 	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
 	old, resumed := map[string]fs.FileInfo{}, time.Time{}
 	for _, name := range names {
@@ -150,19 +150,25 @@ func (f *journalFiles) removeOld(confirmed []byte) {
 	}
 }
 
-// checkRoom fails once the files have reached their bound. Only [journalFiles.removeOld] makes room, so no claim is dropped.
-func (f *journalFiles) checkRoom() error {
-	var size int64
+// trim removes the oldest files until the rest fit. It first notes how far they went, so that no claims are taken to cover that time.
+func (f *journalFiles) trim() {
+	var files []fs.FileInfo
 	names, _ := fs.Glob(os.DirFS(f.dir), journalPattern)
 	for _, name := range names {
 		if info, err := os.Stat(filepath.Join(f.dir, name)); err == nil {
-			size += info.Size()
+			files = append(files, info)
 		}
 	}
-	if size >= f.maxBytes {
-		return fmt.Errorf("%s is full: name a larger directory in Config.Journal", f.dir)
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for room := f.maxBytes; len(files) > 0 && files[0].Size() <= room; files = files[1:] {
+		room -= files[0].Size()
 	}
-	return nil
+	if len(files) == 0 || noteGap(f.dir, files[0].ModTime()) != nil {
+		return
+	}
+	for _, info := range files {
+		os.Remove(filepath.Join(f.dir, info.Name()))
+	}
 }
 
 // gapUntil returns the time up to which a journal may lack payments, or the zero time.
