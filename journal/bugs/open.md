@@ -13,7 +13,6 @@ These have a cure that is not built. The guarantees list [the limits that no fix
 
 | what can happen | what to do | test |
 |---|---|---|
-| Without the cluster, an old copy of a wallet may list a paid refund as owed, and any wallet shows a request as paid before it has won the sale's [turn](../../docs/wallet.md#turns) ([1000](1000-machine-is-put-back.md)). A copy also forgets, and is never told of, requests that were made after the last turn. | Run `check` first, and hand goods over only on the word of `Receive` or the service. | `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived`, `TestAnOldCopyListsNoPaidRefundAsOwed` |
 | After a restore of the cluster that had no claims from a wallet, an old copy of it can pay or sell twice if it is from after the backup, and reaches the cluster before the latest copy does ([4801](4801-limits-of-turns.md)). | Send claims, and start the latest copy first. | |
 | A key that a wallet has forgotten pays again after `accept`, if the caller dates each repeat with the present time, and first repeats it over 30 s after `accept` ([1011](1011-key-dated-afresh.md)). | Save `keyMade` with the key. | `TestAForgottenKeyThatIsDatedAfreshPaysNoMore` |
 | A copy of a wallet can pay or sell twice below level 3, or under an earlier release, or before any copy has taken a turn, if [marks](../wallet-marks.md) miss it ([4801](4801-limits-of-turns.md)). | Upgrade, finalise, and destroy old copies. | |
@@ -32,8 +31,6 @@ These have a cure that is not built. The guarantees list [the limits that no fix
 |---|---|---|
 | A false claim can revive a payment that was rejected in the lost seconds ([1462](1462-build-does-not-use-all-its-evidence.md)). | Read the claims that the plan redoes on their providers' word. | `TestAFalseClaimRevivesNoRejectedPayment` |
 | Below level 3, the status forgets a dead backup if all five replicas of the map get new disks first, or after `refound-map` if a live one has the same name ([871](871-rotation-forgets-a-dead-backup.md)). | Finalise the upgrade. | |
-| If a backup of 1952eb96 had a slow clock, and heard only two sites as it wrote its last record, a restore can put the new cluster's time ahead ([1469](1469-backups-clock-sets-the-restored-time.md)). | Run today's backup. | None: such a record has the bytes of a sound one. |
-| The plan cannot tell that a provider has left a wallet out, began its journal late or, if every node is destroyed, wrote its claims just before the end ([902](902-short-file-of-claims.md)). | Ask each provider. | `TestAPlanNamesAProviderThatHasLeftAWalletOut` |
 
 ### Tests of the limits that no fix removes
 
