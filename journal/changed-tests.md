@@ -1000,3 +1000,4 @@ Three readers who wrote none of these changes judged them.
 | `TestAPlanNamesAProviderThatHasLeftAWalletOut` | It was an expected failure whose two wallets had no turns, so that no input showed the second. `TestAPlanNamesAWalletThatIsLeftOutOrClaimedFromAnOldCopy` takes its place. `TestARestoreLosesNoPaymentOfASilentProvider` still shows the rest ([902](bugs/902-short-file-of-claims.md#what-no-restore-can-see)). | verdict: awaited |
 | `claimAs`, `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`, `TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon` | They say when the cluster stopped, without which a plan with no records now names every provider. That time is no later than what each already had, so no assertion changed. | verdict: awaited |
 | `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | verdict: awaited |
+| `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | verdict: awaited |

@@ -74,7 +74,7 @@ func booksOf(w wallet.Handle) (string, error) {
 	payments, err2 := w.Payments()
 	requests, err3 := w.Requests()
 	receipts, err4 := w.Receipts()
-	refunds, err5 := w.Refunds()
+	refunds, err5 := refundsInFile(w)
 	for i := range payments {
 		payments[i].Saved = payments[i].Saved.UTC()
 	}

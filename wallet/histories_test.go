@@ -214,7 +214,7 @@ func (s *story) receive(r wallet.Receipt) {
 }
 
 func (s *story) refund() {
-	if refunds := must(s.w.Refunds()); len(refunds) > 0 {
+	if refunds := must(refundsInFile(s.w)); len(refunds) > 0 {
 		s.payRefund(pick(s, refunds).Coin)
 	}
 }
@@ -373,7 +373,7 @@ func (s *story) judge() {
 	for _, bill := range s.bills {
 		s.believe(s.w.PayRequest(t.Context(), s, bill))
 	}
-	for _, r := range must(s.w.Refunds()) {
+	for _, r := range must(refundsInFile(s.w)) {
 		s.payRefund(r.Coin)
 	}
 	for range 2 {

@@ -10,6 +10,15 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
+// refundsInFile lists them whether or not the store has looked, so that only damage gives an error.
+func refundsInFile(w wallet.Handle) ([]wallet.Refund, error) {
+	refunds, err := w.Refunds()
+	if errors.Is(err, wallet.ErrUnchecked) {
+		err = nil
+	}
+	return refunds, err
+}
+
 // Bug 1000. These reads have no cluster to ask.
 
 func TestAnOldCopyListsNoPaidRefundAsOwed(t *testing.T) {

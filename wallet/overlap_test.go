@@ -157,7 +157,7 @@ func (o *overlap) showAgain() {
 }
 
 func (o *overlap) refund() {
-	if refunds := must(o.w.Refunds()); len(refunds) > 0 {
+	if refunds := must(refundsInFile(o.w)); len(refunds) > 0 {
 		coin := pick(o.story, refunds).Coin
 		if _, known := o.refunds[coin]; !known {
 			o.refunds[coin] = o.stranger()

@@ -78,7 +78,7 @@ func TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence(t *testing.T
 			overwrite(h.path, append([]byte(key), sealed...), append([]byte("v"+key[1:]), sealed...))
 		}
 	}
-	if refunds, err := w.Refunds(); err == nil && len(refunds) != 1 {
+	if refunds, err := refundsInFile(w); err == nil && len(refunds) != 1 {
 		t.Errorf("it lists %d refunds of 1", len(refunds))
 	}
 }

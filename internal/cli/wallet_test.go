@@ -16,7 +16,9 @@ func (d *runningDemo) keepBooks(phrase string) {
 	request := d.run("wallet request =1+1 10" + stall)["request"].(map[string]any)
 	paid := d.run("wallet pay" + atDemo + " --wallet @alice.wallet " + request["to"].(string) + " 11")
 	d.refuse("wallet receive"+atDemo+stall+paid["receipt"].(string), "owed back")
-	refund := func() map[string]any { return d.run("wallet refunds" + atDemo + stall)["refunds"].([]any)[0].(map[string]any) }
+	refund := func() map[string]any {
+		return d.run("wallet refunds" + atDemo + stall)["refunds"].([]any)[0].(map[string]any)
+	}
 	owed := refund()
 	if owed["state"] != "owed" || owed["amount"] != 11.0 {
 		d.t.Errorf("the refund is %v", owed)
