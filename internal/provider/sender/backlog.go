@@ -77,10 +77,14 @@ func (b *backlog) earn(now time.Duration, share float64, retry bool, g *gauge) {
 		b.settledAt = now
 		earns += g.spare(now) * (retryEarnsMost - anyEarns)
 	}
-	// A backlog that takes new payments' places is moving already. More copies would only have more refused, old and new alike.
-	if b.owed == 0 || now > g.overloadedUntil+lateAfter {
+	switch {
+	case retry && g.rationed && b.lacksOnlyRoom(now):
+		// Another retry adds no load, but takes the turn of a newer payment that is late in any case.
+		// It must still be earned, so payments that are always refused keep out no others.
+		earns = earnsAfterFailover
+	case b.owed == 0 || now > g.overloadedUntil+lateAfter:
 		earns = max(earns, b.policy().leastEarned(now <= g.overloadedUntil+episodeGap))
-	} else {
+	default: // a backlog that takes new payments' places is moving already. More copies would only have more refused, old and new alike.
 		earns = fullEarns
 	}
 	b.earned += share * earns
@@ -156,6 +160,7 @@ type gauge struct {
 	answers            int           // how many are in the mean
 	observedAt         time.Duration
 	overloadedUntil    time.Duration
+	rationed           bool // new payments have long waited for credit, or for the window
 	sparse             bool // we are sending far less than has lately been settled, so no long wait is of our making
 }
 
