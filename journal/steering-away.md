@@ -13,7 +13,7 @@ On a hundred machines, the step from idle to a million a second [cost 6.4 s](cli
 
 The 6.4 s and the 2.4 s were the two generators that ran over a second late. **So the cluster's own worst was 4.9 s, and only two sites had a backlog.**
 
-Later, in seven episodes of 1 to 12 s, half of one site's payments took over 500 ms while the other sites had almost none so slow. The share was 50% in every tenth of a second, at every generator of that site.
+Later, in seven episodes of 1 to 12 s, half of one site's payments took over 500 ms while the other sites had few so slow. Each time the share levelled off at just 50%, at every generator of that site.
 We suspected the site's checkers, detours through its slow followers, and the tunnels between the machines. It was steering: a site's payments all went to its own two coordinators.
 So a leader whose host took half its machine had the whole backlog. Once its credit was gone, the site's validators stopped its sound neighbour's payments too. Eight other coordinators had room.
 
@@ -53,3 +53,4 @@ The patched cases are one run each. In the last row the p50, the p99 and the ser
 - A slow shard delays every site alike, and the client cannot know that until it has tried the others. In the model, half of the payments left home in the second after a stall. Each then takes about 50 ms longer, and validators send more frames.
 - It helps only payments that are steered shortly before they are sent, by the client that sends them.
 - A validator's entrance still shuts for all its coordinators while one has no credit. Steering away makes that rarer.
+- The leader's loop is no lighter. With twenty coordinators it is about a quarter full, and its profile is flat. The largest piece that could go is 5%, which checks each open batch for flipped bits at every tick.

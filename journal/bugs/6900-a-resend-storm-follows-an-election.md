@@ -42,3 +42,18 @@ With and without the cure, the first second settled 0.3 to 0.5 of what the links
 The four changes were not timed apart.
 
 Rule 3 goes by the validator's clock. If that is behind, and the validator reaches the leader only through a follower, a heavy load of its payments can be dropped for up to three seconds after an election.
+
+## Second reading
+
+A reader who had not written it read `dispatch/backlog.go`, its callers and the relay at 8c06fc37, and ran no new trial of them. **It is sound, and was not changed.**
+
+- It only delays or drops copies, so it cannot change an outcome. An owed payment keeps its waiter and its time for giving up, and a change of its home sends it at once.
+- What is owed always drains: each tick adds to the allowance, each answer adds twice its size, and a finished call leaves the head without any.
+- Validators of 1952eb96 also date their frames, so rule 3 does not take all their payments for leftovers.
+
+Three limits remain.
+
+- **The least rate is 512 KiB a second from each validator,** which is 3,400 payments. With 80 validators and twenty coordinators that outweighs the rating. If all 80 held so much, a candidate would get four seconds of its load at once. Only credit then bounds it.
+- **The rated part assumes that a group's payments come through three sites, but steered ones come through one.** With ten coordinators at a million a second, a validator that has had few answers so allows for 55% of its load.
+  That may have added to the refusals in [the step from idle](../steering-away.md). With twenty, the least rate covers it.
+- An owed payment is given up after three seconds, unless the leader tells of a queue, and this pacing may leave it none. That costs a "try again".

@@ -637,7 +637,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [5700](5700-first-turn-gives-up.md) | A store's first turn gave up after six seconds | mended |
 | [5701](5701-fuzzer-waits-for-the-disk.md) | The fuzzer of damaged files lost a worker | not reproduced |
 | [6500](6500-a-moved-payment-waits-for-its-question.md) | A payment that has moved waits for a second question | mended |
-| [6501](6501-old-payments-starve-in-an-overload.md) | Old payments starve in a long overload | open |
+| [6501](6501-old-payments-starve-in-an-overload.md) | Old payments starve in a long overload | mended |
 | [6600](6600-limits-of-the-large-size.md) | The large size misses three aims of time | open |
 | [6700](6700-damaged-replicas-drop-the-log.md) | Four damaged replicas drop the log that the fifth needs to mend them | mended |
 | [6200](6200-lanes-overflow-a-full-link.md) | Lanes overflowed a full link, and lost its heartbeats | mended |

@@ -148,7 +148,7 @@ These missed our bounds of time when they were last measured.
 - **With the Go client's defaults, one machine carries the peak a little later than we have promised:** half within 0.24 s, all within 0.6 s, and 1.2 s as two sites are lost. [The figures](../../docs/performance.md#results) are up to a fifth more. Below level 2, that client sends each payment to two sites, which takes two thirds more processor time, and more than that machine has ([1600](1600-second-site-doubles-the-work.md)).
 - **At the peak:** restarting the sites in turn has taken up to 23.5 s, and on a starved host left payments unanswered. A burst took 3.3 to 5.4 s, `add-shard` 9.6 s, and a blocked port, two sites' return or one run with no fault 2.4 s.
   In [the latest 45 runs](../runs/after-1bac1a95.md), three passed 2 s: two sites lost just after a third had restarted (3.2 s), a late leader while the host took 8 of 32 cores (2.5 s), and a cut while it took up to 20 (28 s).
-  After an outage new payments go first, so those that came due in it waited 50 s (`TestPaymentsThatCameDueInAnOutageAreAnsweredInTime`). Old ones also starve in a long overload ([6501](6501-old-payments-starve-in-an-overload.md)). After a minute of outage they waited 172 s, where that was 109 ([3900](3900-an-outages-backlog-is-not-served-oldest-first.md)). On thin or lossy links a backlog lasts 7 s, and up to 121,000 copies were told to try again.
+  After an outage new payments go first, so those that came due in it waited 50 s (`TestPaymentsThatCameDueInAnOutageAreAnsweredInTime`). After a minute of outage they waited 172 s, where that was 109 ([3900](3900-an-outages-backlog-is-not-served-oldest-first.md)). On thin or lossy links a backlog lasts 7 s, and up to 121,000 copies were told to try again.
 - **A cluster whose cores are nearly full can collapse when lost sites return,** and settle almost nothing for a minute or more. With all five sites on three cores, half the runs or more did, as they do with 1952eb96. On five cores none did. One cause, that payments with late stamps were verified again and again, has since been mended. The others are not known. Leave cores to spare ([4000](4000-late-stamps-keep-a-starved-cluster-down.md)).
 - Where cores are short, a flood of questions about old outcomes [still delays payments](../old-questions.md#what-is-left). A payee's look-up takes longer than the payment, and without AVX-512 IFMA a load that is all P-256 [settles far less](../phones.md#what-stands-in-the-way).
 - **Overload on too few cores loses leaders.** In one run on three crowded cores, beside faults, a client that ignores credit offered far more than they carry. Leaders changed 132 times in 200 s, payments waited 102 s, and two shards had no leader two minutes after the last fault. That run has not been traced, nor repeated since 6900 and 6950 were mended ([the run](../checking-credit-and-columns.md#what-failed)).
