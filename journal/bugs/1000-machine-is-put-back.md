@@ -77,3 +77,10 @@ What is left: a payment is reported without its mark, since it has settled by th
   A new state with no error would read as "owed" to those programs, and "doubtful" tells the merchant to pay the address.
 
 The tests are in `wallet/offline_test.go`, and each half has a planted bug. A list is still only as late as the store's last look, which a service makes every five seconds. `PayRefund` needs a turn, so it never pays twice.
+
+## Forgotten requests: an attempt that failed
+
+A copy lacks the requests that were made after its last turn, and is not told so. It refuses their receipts until they are made again, which pays nothing twice. A service takes that turn within 200 ms.
+
+f7d2113e had the service win the turn before it handed a request out. The old copy was then stale, and still said that it had made no such request, since a turn brings nothing back.
+Each sale took one more turn, 100 ms on the test's clock, and no request could be made in an outage. Go's `NewRequest` and the command have no cluster, so they gained nothing. d7cb7047 reverts it.

@@ -68,3 +68,8 @@ A caller that missed June's reply still gives May's key, and is refused. One who
 
 A copy in which *every* line is edited, or which comes after 35 days, is another list by anything that the wallet can see.
 The test is `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey`.
+
+## Why the rest is a limit
+
+2027-01-10. We tried nothing more. A list with a new key and no line in common has the same bytes as another payroll to the same people, which must be paid.
+After 35 days an unchanged copy is likewise next month's list. Looking further back could still demand `after` of it, at the cost in the table above, so that part is a choice, and stays in the open list.

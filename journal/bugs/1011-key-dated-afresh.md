@@ -31,3 +31,8 @@ A second reader's report: "Only read; found nothing."
 ## Since turns
 
 [Turns](../one-fence.md) do not help, since they show that history is lost and not what it was. It stays open.
+
+## An attempt that failed
+
+2027-01-10. After lost history, 94f0c072 ignored `keyMade`, and took a new key only if its text began with its date, which a repeat cannot change. The test above passed.
+But the same caller, once told to put the date in the key, paid twice again: a second test in that commit had the payee of 5 with 10. And it refused the new keys of every correct caller, just after a disaster, until that was programmed anew (`TestAForgottenKeyIsNotPaidAgainAfterAccept` failed). f5841381 reverts it.

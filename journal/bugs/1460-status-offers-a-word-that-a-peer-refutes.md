@@ -32,3 +32,9 @@ A false word that nothing which answers can refute: see [the proof](../founding-
 ## Attack
 
 A second reader's report: "Read in part, and not run. No flaw was seen."
+
+## Why the rest is a limit
+
+2027-01-10. We tried nothing more. Take one run in which c's host has only rebooted, and another in which a standby has meanwhile committed with a and b. If a, b and the standby are silent, every report is the same in both.
+In the first, the word is the only way to go on, so the status must offer it in both. It offers it only "if you know" that no standby has run. So this is a false `vouch`, which the guarantees list.
+A backup that had fetched the standby's entries could refute some such words, and is not asked. It need not have fetched them, so that would narrow the case and not end it.

@@ -31,3 +31,12 @@ The cases in which there is no evidence: see [what a restore cannot know](../wha
 ## Attack
 
 Nobody has attacked the fix yet.
+
+## A false claim: an attempt that failed
+
+2027-01-10. 4ba99179 redid no claim on its provider's word alone, unless the operator chose it. `TestAFalseClaimRevivesNoRejectedPayment` passed.
+But a true claim from after the backup's end has the same bytes, so those were all lost, and nine tests failed, among them `TestAClaimOnlyFillsAGap`. That trades one revived payment for every honest one. 7a7ca5d8 reverts it.
+
+Only confirmations that the sites have signed could tell the two apart. **We did not build those.** They would put a signature on every answer, and lose the claims of every client that keeps none.
+They would also save nobody's money. The liar must withhold the payment that was really confirmed, which is then lost as a silent provider's is. Its payer has the coin again, and can pay the second payee in the new cluster.
+So the false claim reaches no balances that silence does not. What it adds is that one payment was called rejected, and is later called confirmed. That stays open.

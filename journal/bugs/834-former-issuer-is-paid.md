@@ -53,3 +53,8 @@ With the coordinator short of a majority it saved its payment as before, until t
 
 Any change of the map had the effect of that restart, and a repair changes the map. So one coordinator's loss stopped every payment of each wallet that started, and not just its share. Only a newly expected issuer now does
 (`TestOnlyANewExpectedIssuerMakesAValidatorDoubtItsLineage`). Other clients can still pay any address, which is back in the known issues.
+
+## Why the rest is a limit
+
+2027-01-10. We tried nothing more. No change to our clients binds a program that speaks the protocol itself, so only the cluster could refuse. It cannot tell a key that nobody holds from any other.
+An issuer's address is no loss at all, since its holders can sign the coin away. And an address can become an issuer's after it was paid, so no check at the time of paying would end even that.

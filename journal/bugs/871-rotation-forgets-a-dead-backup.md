@@ -36,3 +36,5 @@ We had planned for the backup to log itself, and wait for the commit. That needs
 The price is that a backup is unlisted for its first second, in which five disks would have to be lost.
 
 The tests are `TestADeadBackupIsStillMissedByAReplicaWithANewDisk`, `TestTheMapListsEachBackupUntilItsCredentialIsRevoked` and `TestALiveBackupDoesNotSpeakForADeadOneOfItsNameAfterANewFoundingOfTheMap`. Nobody has attacked it yet.
+
+Below level 3 no fix exists. Five new disks keep only what the map has, and the map may have no new field until the upgrade is finalised. The guarantees list that.

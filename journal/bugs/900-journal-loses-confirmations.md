@@ -74,3 +74,7 @@ The bound and the container are back in the known issues, since they still lose 
 
 2027-01-10. We were wrong that a client cannot tell. On Linux, `statfs` shows a home that is in memory or in a container's own layer. Such a program is now treated like one with no home, unless `XDG_STATE_HOME` or `Config.StateDir` names the place
 (`TestAProgramWhoseHomeWillBeLostSendsOnlyWhatIsKept`, which tries memory, and not a container). A volume that is thrown away looks like any disk. Then the provider has lost its claims, and [the plan says so](902-short-file-of-claims.md#the-cure).
+
+The bound stays, after an attempt that failed. dbba341d dropped nothing that was under two days old, and stopped paying once the journal was full, as `TestAJournalWithABoundKeepsTheNewestAndSaysWhatItLacks` showed.
+By our sums that stops any program which averages twelve payments a second, in a sound cluster, to keep claims that the backup has had for hours. A client cannot learn how far the backup is. 9a3ac6a5 reverts it.
+So claims are still short if a program sends two million payments after the backup's end. The file and the plan both say so.

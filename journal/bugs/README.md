@@ -494,7 +494,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1432](1432-second-list-waits-and-pays.md) | A second try at a list waits for the first, and then pays it all again | mended |
 | [1433](1433-total-does-not-protect-a-list.md) | A list's total does not show its split amounts | mended |
 | [1434](1434-fast-clock-stays-in-the-store.md) | One command under a fast clock misdates the books, or stops the wallet | mended in part |
-| [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended in part |
+| [1460](1460-status-offers-a-word-that-a-peer-refutes.md) | The status offers a `vouch` that a cut-off peer could refute | mended, but for a limit |
 | [1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md) | Four fresh bundles of `init`, or five old ones, found a second ledger | mended |
 | [1462](1462-build-does-not-use-all-its-evidence.md) | A restore passes over evidence of a lost succession, a wrong clock or a short file | partly mended |
 | [1463](1463-status-overstates-spare-sites.md) | The status counts on shared machines, removed files and ways that lose jumbo packets | partly mended |
@@ -620,7 +620,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4400](4400-the-lead-returns-to-a-black-hole.md) | The lead returns to a site that loses large packets | partly mended |
 | [4500](4500-limits-of-many-providers.md) | What many providers, plain calls and festivals still meet | open |
 | [4800](4800-chunk-loses-its-turns.md) | A chunk loses its turns while the level rises | mended |
-| [4801](4801-limits-of-turns.md) | What turns do not exclude | open |
+| [4801](4801-limits-of-turns.md) | What turns do not exclude | limits, but for the last |
 | [5000](5000-table-loses-its-flag.md) | A wallet opens though one of its tables cannot be written | mended |
 | [5001](5001-cancelled-calls-take-memory.md) | Calls that are cancelled at once take a validator's memory | mended |
 | [5100](5100-orders-larger-than-they-count.md) | One frame of orders stops a shard's leader | mended |

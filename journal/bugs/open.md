@@ -7,30 +7,14 @@ The tests that are named show an open bug, so they are expected to fail, and run
 
 ## Losses and wrong answers
 
-These have a cure that is not built. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
-
-### In a wallet or a client
+A cure of each of these was tried, and failed. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
 
 | what can happen | what to do | test |
 |---|---|---|
-| After a restore of the cluster that had no claims from a wallet, an old copy of it can pay or sell twice if it is from after the backup, and reaches the cluster before the latest copy does ([4801](4801-limits-of-turns.md)). | Send claims, and start the latest copy first. | |
 | A key that a wallet has forgotten pays again after `accept`, if the caller dates each repeat with the present time, and first repeats it over 30 s after `accept` ([1011](1011-key-dated-afresh.md)). | Save `keyMade` with the key. | `TestAForgottenKeyThatIsDatedAfreshPaysNoMore` |
-| A copy of a wallet can pay or sell twice below level 3, or under an earlier release, or before any copy has taken a turn, if [marks](../wallet-marks.md) miss it ([4801](4801-limits-of-turns.md)). | Upgrade, finalise, and destroy old copies. | |
-| A Go program has too few claims for a restore if its container loses its home, or if it needs more than the million payments or so that the default journal holds ([900](900-journal-loses-confirmations.md)). | Name a lasting directory in `Config.Journal`. | |
-| Any client but the wallet can pay an issuer's address, or one that no key gives, where no wallet can spend ([834](834-former-issuer-is-paid.md)). | Check addresses, and ask for the `Lineage`. | |
-
-### In the cluster
-
-| what can happen | what to do | test |
-|---|---|---|
-| The alerts only approximate the status's rule for how many sites are spare ([881](881-sites-are-called-spare-whose-checkers-are-needed.md)). After a reboot the status may offer `vouch` for a host whose standby has run, if no replica that answers knows of that ([1460](1460-status-offers-a-word-that-a-peer-refutes.md)). | Go by the status, and vouch only for a host whose history you know. | |
-
-### In a backup or a restore
-
-| what can happen | what to do | test |
-|---|---|---|
 | A false claim can revive a payment that was rejected in the lost seconds ([1462](1462-build-does-not-use-all-its-evidence.md)). | Read the claims that the plan redoes on their providers' word. | `TestAFalseClaimRevivesNoRejectedPayment` |
-| Below level 3, the status forgets a dead backup if all five replicas of the map get new disks first, or after `refound-map` if a live one has the same name ([871](871-rotation-forgets-a-dead-backup.md)). | Finalise the upgrade. | |
+| A Go program has too few claims for a restore if it needs more than the two million payments or so that the default journal holds. The plan names its provider ([900](900-journal-loses-confirmations.md)). | Name a lasting directory in `Config.Journal`. | |
+| A copy of a wallet forgets, and is never told of, requests that were made after its last turn. It refuses their receipts ([1000](1000-machine-is-put-back.md)). | Make the request again. | |
 
 ### Tests of the limits that no fix removes
 
@@ -38,14 +22,17 @@ These fail too, and always will. The arguments are in [founding once](../foundin
 
 | limit | test |
 |---|---|
-| three disks that go back, and a false `vouch` | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
+| three disks that go back, and a false `vouch`, which the status [may offer](1460-status-offers-a-word-that-a-peer-refutes.md) | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
 | wrong memory ([1303](1303-limits-that-no-rule-removes.md)) | `TestABitThatFlipsAfterTheLastCheckChangesNoAnswer`, `TestAWrongStateNeverBecomesTheOnlyOne` |
-| a restore without a provider's claims | `TestARestoreLosesNoPaymentOfASilentProvider` |
+| a restore without a provider's claims, or those of [one of its senders](902-short-file-of-claims.md#what-no-restore-can-see) | `TestARestoreLosesNoPaymentOfASilentProvider` |
 | a second ledger ([1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md)) | `TestASecondStoreWithASecondOfflineFoundsNoSecondLedger` |
 | a gap in a backup ([873](873-restart-drops-a-backups-log.md)) | `TestABackupThatStopsForLongerThanTheLogLastsHasNoGap` |
 | a request that is called late ([850](850-late-after-a-restore.md)) | `TestAPaymentOfARequestIsNotLateOnceTheHostsHaveCaughtUp` |
 | hosts that share a server or a snapshot ([1463](1463-status-overstates-spare-sites.md)) | none |
 | rot that has not been read ([1012](1012-large-wallet-files.md), [1503](1503-scrub-takes-months.md)) | `TestAReplicaWhoseFileHasRottedIsNotCalledSound`, `TestRotInALargeMirrorIsFoundAtTheNextOpening` |
+| an old copy of a wallet after a restore without its claims, or without turns ([4801](4801-limits-of-turns.md)) | none |
+| a dead backup that is forgotten below level 3 ([871](871-rotation-forgets-a-dead-backup.md)) | none |
+| a payment to an issuer, or to nobody's key ([834](834-former-issuer-is-paid.md)) | none |
 | sales of earlier releases ([846](846-mirror-returns.md), [811](811-spent-coin-is-listed-as-lost.md)) | `TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice`, `TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid` |
 
 ## Security
