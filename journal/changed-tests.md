@@ -1001,3 +1001,4 @@ Three readers who wrote none of these changes judged them.
 | `claimAs`, `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`, `TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon` | They say when the cluster stopped, without which a plan with no records now names every provider. That time is no later than what each already had, so no assertion changed. | verdict: awaited |
 | `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | verdict: awaited |
 | `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | verdict: awaited |
+| `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | verdict: awaited |

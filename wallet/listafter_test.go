@@ -28,6 +28,7 @@ func TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey(t *testing.T) {
 		check(pay("july", "bonus", 1, 2))
 		wantSpendable(t, w, 84)
 		time.Sleep(36 * 24 * time.Hour)
-		check(pay("autumn", "", 1, 2))
+		wantError(t, pay("july, much later", "", 1, 3), `paid in the list "july"`)
+		check(pay("autumn", "july", 1, 2))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"kestrel.example/kestrel/money"
 )
@@ -15,7 +14,7 @@ import (
 //
 //   - a new list is refused if an unfinished one has paid any of its lines, or any of its addresses while its payer has had no outcome;
 //   - an unfinished list pays no more once another, which was under way at the same time, has paid any of the lines that it has left;
-//   - a new list is refused if a recent one has paid any of its lines, unless the payer shows that it has heard of that: the wallet cannot see a reply being lost;
+//   - a new list is refused if a finished one has paid any of its lines, unless the payer shows that it has heard of that: the wallet cannot see a reply being lost;
 //   - a new list with no key is refused if any list has paid any of its lines.
 //
 // A list is unfinished until its payer has been told the outcome. That the wallet has paid it all by itself shows the payer nothing.
@@ -197,7 +196,7 @@ func (r *listRun) refusedAtOnceBy(a account, keys []string) []string {
 var errUnfinishedList = errors.New("the unfinished list")
 
 // checkListIsNew is for a list whose key has no row.
-func (r *listRun) checkListIsNew(a account, now time.Time) error {
+func (r *listRun) checkListIsNew(a account) error {
 	for _, other := range r.refusedAtOnceBy(a, a.unfinishedLists()) {
 		if !r.mayRepeat(a, other) {
 			continue
@@ -212,7 +211,7 @@ func (r *listRun) checkListIsNew(a account, now time.Time) error {
 		return fmt.Errorf("%w: %d of these lines have been paid in the list %q, which was under way when this one came: if both are meant, repeat this one", ErrConflict, shared, other)
 	}
 	if !r.key.namesContents() {
-		return r.checkRepeatsAreMeant(a, now)
+		return r.checkRepeatsAreMeant(a)
 	}
 	if other, shared := a.firstToShare(a.listKeys(), r.batches); other != "" {
 		return fmt.Errorf("%w: %d of these lines have been paid in the list %q: take them out, or give this list a key and --after to pay them again", ErrConflict, shared, other)
@@ -220,15 +219,13 @@ func (r *listRun) checkListIsNew(a account, now time.Time) error {
 	return nil
 }
 
-// recentListAge is how long a list may be mistaken for unpaid. It covers a month, and bounds the history that each new list reads.
-const recentListAge = 35 * 24 * time.Hour
-
 // After tells [Wallet.PayList] the key of the last list whose outcome the payer knows. A new list may repeat lines of that one, and of those before it.
-// Without it, a list is refused if one of the last 35 days has paid any of the same lines, since its payer may never have had that reply.
+// Without it, a list is refused if any other has paid any of the same lines, since its payer may never have had that reply.
+// It also spares the wallet reading all of those, which takes about a second for each million lines.
 func After(key string) PayOption { return func(o *payOptions) { o.after = key } }
 
 // checkRepeatsAreMeant passes over the lists that a call has seen through while this one waited, whose payer evidently means both.
-func (r *listRun) checkRepeatsAreMeant(a account, now time.Time) error {
+func (r *listRun) checkRepeatsAreMeant(a account) error {
 	if r.early { // a list for which it may wait is not finished yet
 		return nil
 	}
@@ -244,7 +241,7 @@ func (r *listRun) checkRepeatsAreMeant(a account, now time.Time) error {
 	uses := make(map[string]keyUse)
 	unheard = slices.DeleteFunc(unheard, func(key string) bool {
 		uses[key], _ = a.keyRow(key)
-		return r.seenThrough[key] || now.Sub(time.Unix(uses[key].Began, 0)) > recentListAge
+		return r.seenThrough[key]
 	})
 	slices.SortFunc(unheard, func(x, y string) int { return compareLists(uses[y], uses[x]) })
 	if other, shared := a.firstToShare(unheard, r.batches); other != "" {

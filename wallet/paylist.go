@@ -427,7 +427,7 @@ func (r *listRun) checkKey(a account, c Cluster) (_ keyUse, used bool, _ error) 
 	case !used:
 		use = keyUse{Terms: r.key.Terms, Began: clusterTime(c.Info()).Unix()}
 		_, _, err = a.keyUse(callerKey{normalName(r.options.alias), r.key.Terms})
-		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a, clusterTime(c.Info())))
+		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(c.Info(), r.key, r.options.keyMade), r.checkListIsNew(a))
 	}
 	return use, used, err
 }

@@ -69,7 +69,10 @@ A caller that missed June's reply still gives May's key, and is refused. One who
 A copy in which *every* line is edited, or which comes after 35 days, is another list by anything that the wallet can see.
 The test is `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey`.
 
-## Why the rest is a limit
+## Lists of any age
 
-2027-01-10. We tried nothing more. A list with a new key and no line in common has the same bytes as another payroll to the same people, which must be paid.
-After 35 days an unchanged copy is likewise next month's list. Looking further back could still demand `after` of it, at the cost in the table above, so that part is a choice, and stays in the open list.
+2027-01-10. We had guessed that all history was too dear to read, and measured it. With a list of 200 lines each day, a list took 34 to 38 ms of CPU throughout a year. With no limit of age it took 96 ms at the year's end, on a busy machine.
+That is about a second for each million lines. So the limit of 35 days is deleted, and the last test now has a copy refused after 36.
+The cost grows with an owner's history unless the payer gives `after`, which leaves only the later lists to read.
+
+A list with a new key and no line in common has the same bytes as another payroll to the same people, which must be paid. No fix removes that, and the guarantees list it.

@@ -33,6 +33,7 @@ These fail too, and always will. The arguments are in [founding once](../foundin
 | an old copy of a wallet after a restore without its claims, or without turns ([4801](4801-limits-of-turns.md)) | none |
 | a dead backup that is forgotten below level 3 ([871](871-rotation-forgets-a-dead-backup.md)) | none |
 | a payment to an issuer, or to nobody's key ([834](834-former-issuer-is-paid.md)) | none |
+| a list under a new key in which every line is edited ([1004](1004-edited-list-under-a-new-key.md)) | none |
 | sales of earlier releases ([846](846-mirror-returns.md), [811](811-spent-coin-is-listed-as-lost.md)) | `TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice`, `TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid` |
 
 ## Security
@@ -175,7 +176,7 @@ These missed our bounds of time when they were last measured.
   A mirror grows by up to 1.9 KB a payment. The hourly check of the files keeps pages from being reused, so a busy store may grow fast meanwhile. The service's HTTP/2 scheduler needs the tag `http2legacy` from Go 1.27 on, which `deploy/release` gives.
 - **Between two banks, a sale takes over 0.6 s and 5 ms of CPU,** and a payroll has been delivered at only 3,650 receipts a second, on three shared cores ([the runs](../delivery.md#what-stands-in-the-way)).
   Only a running service delivers. The receipts of mints, captures and payments to plain addresses must be handed over, and one that no bank takes waits for ever.
-- A copy of a list pays again under a new key if every line is edited, or after 35 days ([1004](1004-edited-list-under-a-new-key.md)).
+- A new list that is given no `after` reads all of its owner's earlier lists, which takes about a second for each million lines ([1004](1004-edited-list-under-a-new-key.md#lists-of-any-age)).
 - Nothing reclaims a reservation by itself. A phone's key cannot make requests or merge coins. A request's life goes by its host's clock.
 - Single payments can take a running list's money, which stops it until there is more (`TestAnotherPaymentLeavesAListItsMoney`). A reclaim that a wallet has forgotten does not bring its coin back.
 - A program's list is refused while an identical one is unfinished, or if an unfinished one that has paid one of its addresses is not repeated within 5 s. A corrected list is paid in full if the program also sees the first through ([1821](1821-second-list-is-refused.md), `TestASecondListToTheSamePayeesIsPaidThoughTheFirstIsRepeatedLate`). A list that lacks the money can be ended by a later one that shares a line ([2240](2240-list-loses-its-place-by-the-clock.md)).
