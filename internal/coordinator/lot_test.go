@@ -166,3 +166,25 @@ func TestInABacklogAQuestionJustAfterItsConfirmationNeedsNoEntry(t *testing.T) {
 		t.Error("the confirmation is never forgotten")
 	}
 }
+
+// A client asks again at another validator when the first is lost. Through the log, that question could hear "undecided" just before the outcome.
+func TestASecondValidatorsQuestionSharesTheOutcomeToo(t *testing.T) {
+	p := newPath(t, 2, 5)
+	m, heard := p.submit(1), map[protocol.Node]int{}
+	p.heard = func(to protocol.Node, m *protocol.Answers) { heard[to] += len(m.Replies) }
+	ask := func(v protocol.Node) (listed int) {
+		p.lead(func() {
+			p.must(p.leader.Receive(p.now, v, &protocol.Ask{Refs: []protocol.Ref{m.Swaps[0].Ref}, Serial: 1, Patient: true}))
+		})
+		return p.leader.leader.intake.questions.open
+	}
+	ask(p.validators[1])
+	p.lead(func() { p.must(p.leader.Receive(p.now, p.validators[0], m)) })
+	if ask(p.validators[2]) != 0 {
+		t.Error("the second validator's question goes through the log")
+	}
+	p.expect(map[protocol.Answer]int{protocol.Confirmed: 3})
+	if heard[p.validators[0]] != 1 || heard[p.validators[1]] != 1 || heard[p.validators[2]] != 1 {
+		t.Errorf("the answers went to %v", heard)
+	}
+}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -14,7 +15,7 @@ import (
 // If the payment does not come, or had its outcome before, the question is answered like any other (questions.go).
 //
 // Until its payment comes, a question is a mark in the record of its tag, of which there are at most [Limits.Payments].
-// From then on it is a mark in the payment's request, and nothing watches it.
+// From then on it is a mark in the payment's request, and nothing watches it. Any further validator that asks becomes one of its waiters.
 
 // holdQuestion is how long a patient question waits for its payment. It is still answered before its validator would repeat it.
 const holdQuestion = timing.Failover / 2
@@ -61,6 +62,10 @@ func (in *intake) tryToHold(q heldQuestion, stored outcome.Where) bool {
 	r, _ := in.pending.byTag.Get(ref.Tag.Key())
 	switch req := r.request; {
 	case req == nil || !req.is(ref):
+	case req.asked && req.asker != q.ask.waiter && len(req.waiters) > 0 && !slices.Contains(req.waiters, q.ask.waiter):
+		// The client has turned to another validator, as when a site is lost. A copy has come, so that one too can just wait for the outcome.
+		in.join(req, q.ask.waiter)
+		return true
 	case req.asked: // a repeat shares the answer, unless the validator may have to send the payment again
 		req.askedAt = place{}
 		return req.asker == q.ask.waiter && req.inFirstAttempt()
