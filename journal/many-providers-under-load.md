@@ -70,4 +70,4 @@ Asking a third site when the second is late was dropped on paper: by then the pa
 - **The cost of a lone message.** Reading many sockets in one system call would need another poller than Go's.
 - **A lone payment that takes over 225 ms** costs two heartbeats besides, and at the large size most do.
 - **Programs that follow the old advice for plain calls** are as they were. The pace of refusals counts on cores that a starved validator does not have.
-- **A long overload** [starves old payments](bugs/6501-old-payments-starve-in-an-overload.md).
+- **A long overload** [starved old payments](bugs/6501-old-payments-starve-in-an-overload.md), which has since been mended in the client.

@@ -47,6 +47,12 @@ A site's wait is twice the mean age of its unfinished payments, so a coordinator
 
 The patched cases are one run each. In the last row the p50, the p99 and the servers' CPU did not differ. We expected no gain there, and have not traced it.
 
+## A second question
+
+With twenty coordinators, `two-sites` cost 2.06 s. Only a few payments of the lost sites took over 1.7 s, and all were in flight at the loss. We infer that their clients had asked for the second site's word again, at another validator.
+The leader held only one validator's question for each payment. Another went through the log, could hear "undecided", and was then repeated after the outcome, at the cost of about 0.3 s.
+Once a copy of the payment has come, any further validator now waits for its outcome too (`coordinator/patient.go`). **Its gain has not been measured.** The simulator's `robbed-two-sites`, which never showed that tail, took 1.61, 1.35 and 1.33 s.
+
 ## What is left
 
 - **It has not run on separate machines,** or with more than five coordinators.
