@@ -43,6 +43,16 @@ func (p *Payment) firstSite() string {
 	return ""
 }
 
+// askedSite returns the site that has answered the payment's question, or else has it, if any does.
+func (p *Payment) askedSite() string {
+	if q := p.question; q == nil {
+		return ""
+	} else if q.told.Site != "" || q.stream == nil {
+		return q.told.Site
+	}
+	return p.question.stream.site
+}
+
 // isBeyond reports whether the question is at another site than this, or has been answered at one.
 func (q *question) isBeyond(site string) bool {
 	return q.stream != nil && q.stream.site != site || q.told.Site != "" && q.told.Site != site

@@ -122,6 +122,31 @@ func TestQuestionsAddNothingToTheLossOfTwoSitesAndTheLeaders(t *testing.T) {
 	}
 }
 
+// Bug 7052.
+func TestAPaymentThatLeavesALostSiteAvoidsTheOneThatHasItsQuestion(t *testing.T) {
+	m := newAskingModel()
+	m.run(time.Second, 10_000, ordinary)
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	m.sites[0].silent = true
+	m.run(500*time.Millisecond, 10_000, ordinary)
+	copies, both := 0, 0
+	for _, s := range m.sites[1:] {
+		asked := map[*Payment]bool{}
+		for _, c := range s.copies {
+			if p := c.payment; p != nil && c.question {
+				asked[p] = true
+			} else if p != nil && !p.probe {
+				if copies++; asked[p] {
+					both++
+				}
+			}
+		}
+	}
+	if copies < 5000 || both > 0 {
+		t.Errorf("%d of %d copies followed their questions", both, copies)
+	}
+}
+
 func TestAPaymentIsSentInFullIfNoQuestionIsAnswered(t *testing.T) {
 	m := newAskingModel()
 	for _, s := range m.sites {
