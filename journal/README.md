@@ -20,7 +20,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | settling a payment | [the commit protocol](commit-protocol.md), [clocks that are ahead](clocks-ahead.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [trusting no one replica's memory](two-witnesses.md), [testifying on a saved entry](testifying-early.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
 | load | [credit](credit.md), [its second reading](control-second-reading.md), [one queue](one-queue.md), [after the election](after-the-election.md), [the step from idle](from-idle.md), [steering away from a backlog](steering-away.md), [a new leader's first seconds](first-seconds.md), [scarce cores](short-of-cores.md), [paused ranges](paused-ranges.md), [verifying signatures](verification-and-shedding.md) | [windows in front of the logs](windows.md), [refusing work](overload.md) |
 | callers | [old outcomes](old-questions.md), [a confirmation that is checked offline](offline-confirmations.md), [what callers may cost](doors.md), [the client's retries and routing](client-retries.md), [its cost](client-cpu.md), [many providers](many-providers.md) and [their load](many-providers-under-load.md), [plain calls](plain-calls.md), [test payments, and whose word counts](test-payments.md) | |
-| leaders | [loaded leaders, and quicker elections](loaded-leaders.md), [load, stops and the lead](load-and-leaders.md), [telling a slow leader from a busy one](slow-leaders.md), [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
+| leaders | [the tail of a failover](failover-tail.md), [loaded leaders, and quicker elections](loaded-leaders.md), [load, stops and the lead](load-and-leaders.md), [telling a slow leader from a busy one](slow-leaders.md), [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
 | replication | [restarts](anchors.md), [founding once](founding-once.md), [what a restore cannot know](what-a-restore-cannot-know.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [history in object storage](history.md), [connections](connections.md), [lost packets](lost-packets.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
 | memory and disk | [audits of billions](audits-of-billions.md), [a shard's loop](the-shards-loop.md), [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [level 3](level-3.md), [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |

@@ -30,3 +30,8 @@ Silence, a log that commits nothing for 3.5 s, and a slow machine end a term as 
 
 A leader that really is faulty, and comes to lead after two removals amid a backlog, stays for its tenure. So two sites with narrow faults can take longer to leave under load.
 The first two removals are as quick as ever, though they may be useless. No damper was deleted, since the older ones also serve groups that have no backlog.
+
+## Second reading
+
+A second reader read `tenure.go` and its three users, and found no fault. A tenure only withholds a complaint or a hand-over, so it cannot cost an entry, and it lasts at most 16 s of a term.
+Each replica counts for itself. One that has restarted knows of no tenure, but two of those are too few to evict. The count outlives any backlog that stays long, so in such an overload removals that are minutes apart add up.

@@ -651,4 +651,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [6900](6900-a-resend-storm-follows-an-election.md) | A storm of resends follows an election amid an overload | mended |
 | [6950](6950-each-new-leader-is-removed-before-it-clears-the-backlog.md) | Each new leader is removed before it can clear the backlog | mended |
 | [6951](6951-unnamed-look-ups-keep-others-out.md) | Look-ups that nobody names keep the others out | mended |
+| [7050](7050-one-stop-splits-the-leaders.md) | One stop of a follower splits the new leaders between two sites | mended |
+| [7051](7051-a-robbed-successor-keeps-the-lead.md) | A successor that is robbed soon after a hand-over keeps the lead | mended in part |
+| [7052](7052-a-moved-payment-follows-its-question.md) | A payment that leaves a lost site follows its question | mended |
 | [7200](7200-five-payments-stall-after-a-shard-is-added.md) | Five payments stalled once, just after a shard was added | open |
