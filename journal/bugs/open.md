@@ -7,7 +7,7 @@ The tests that are named show an open bug, so they are expected to fail, and run
 
 ## Losses and wrong answers
 
-A cure of each of these was tried, and failed. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
+A cure of each of the first four was tried, and reverted. Signed confirmations would cure 1462, but are not built. The last two have only been narrowed. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
 
 | what can happen | what to do | test |
 |---|---|---|
@@ -15,6 +15,8 @@ A cure of each of these was tried, and failed. The guarantees list [the limits t
 | A false claim can revive a payment that was rejected in the lost seconds ([1462](1462-build-does-not-use-all-its-evidence.md)). | Read the claims that the plan redoes on their providers' word. | `TestAFalseClaimRevivesNoRejectedPayment` |
 | A Go program has too few claims for a restore if it needs more than the two million payments or so that the default journal holds. The plan names its provider ([900](900-journal-loses-confirmations.md)). | Name a lasting directory in `Config.Journal`. | |
 | A copy of a wallet forgets, and is never told of, requests that were made after its last turn. It refuses their receipts ([1000](1000-machine-is-put-back.md)). | Make the request again. | |
+| A redeem that a succession has ended is listed as open for two more admission windows, or a minute if that is longer ([1802](1802-superseded-redeem-listed-open.md)). | Ask again then. | `TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt` |
+| On a very busy host, test payments may be late twice running at four sites while payments settle. The status is then critical, and may say "No majority" ([150](150-false-alarm-on-a-slow-network.md)). | Ask again, and give the nodes more cores. | None: it takes a starved host. |
 
 ### Tests of the limits that no fix removes
 
@@ -22,7 +24,7 @@ These fail too, and always will. The arguments are in [founding once](../foundin
 
 | limit | test |
 |---|---|
-| three disks that go back, and a false `vouch`, which the status [may offer](1460-status-offers-a-word-that-a-peer-refutes.md) | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
+| three disks that go back, which a client [does not always notice](1041-client-acts-on-a-ledger-that-went-back.md#what-is-left), and a false `vouch`, which the status [may offer](1460-status-offers-a-word-that-a-peer-refutes.md) | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
 | wrong memory ([1303](1303-limits-that-no-rule-removes.md)) | `TestABitThatFlipsAfterTheLastCheckChangesNoAnswer`, `TestAWrongStateNeverBecomesTheOnlyOne` |
 | a restore without a provider's claims, or those of [one of its senders](902-short-file-of-claims.md#what-no-restore-can-see) | `TestARestoreLosesNoPaymentOfASilentProvider` |
 | a second ledger ([1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md)) | `TestASecondStoreWithASecondOfflineFoundsNoSecondLedger` |
@@ -122,10 +124,10 @@ These bugs delay payments too.
 | [1341](1341-starved-replicas-measure-nothing.md) | On hosts that are stopped for a second at a time, a failover takes up to 23 s ([696](696-hand-overs-after-a-power-cut.md)). If heartbeats alone nearly fill the processors, the lead goes round without end. | Give the nodes more cores. | `TestProcessorsThatHeartbeatsNearlyFillGoOnSettling` |
 | [750](750-long-blame-breaks-the-meeting.md) | After three or more sites have lost one kind of message for over a minute, payments can wait a little over 10 s once three sites are sound. | Keep sending the payments. | `TestGroupsMeetInTimeAfterMinutesOfBlame` |
 | [698](698-a-wait-at-the-end-of-a-call-off.md) | Twice on busy cores, during a new shard's call-off, payments took up to 2.7 s and the status was critical. We do not know why. | Ask again. | None: it has shown only by chance, on real processes. |
+| [7200](7200-five-payments-stall-after-a-shard-is-added.md) | Once on a busy host, just after a shard was added and the map was lost, five payments had no answer after 10 s. We do not know why. | Keep sending the payments. | None: it has not come again. |
 | [335](335-burst-under-a-high-rating.md) | A lasting load that `peak_payments_per_second` allows, but the links do not, costs one change of leader. | Set it no higher than the cluster can carry. | `TestALastingLoadThatOnlyTheRatingAllowsCostsNoLeader` |
 | [461](461-node-hangs-at-its-start.md) | One start of a node in some thousands has hung before it logged anything. What we suspected is gone ([1165](1165-second-exec.md)), but the cause was never found. | Send it SIGQUIT, keep what it prints, and start it again. | None: nothing is known to bring it on. |
 | [6600](6600-limits-of-the-large-size.md) | With billions of coins, the status takes up to 3 s, and an audit has taken 129 s through an overload and the restart of two sites. A range that grows holds up its shard for up to 16 ms. | Give `init` the number of coins, so that it chooses more ranges. | None: it takes many machines. |
-| [150](150-false-alarm-on-a-slow-network.md) | On a very busy host, test payments may be late twice running at four sites while payments settle. The status is then critical, and may say "No majority". | Ask again, and give the nodes more cores. | None: it takes a starved host. |
 | [93](93-chain-of-evictions.md) | If every site's link is too small for all the leaders, each group can lose two before they scatter, and payments wait up to 4 s. On noisy machines that has cost 10.5 s. | Leave the links room, and add shards outside the peak. | `TestFullLinksEverywhereCostNoGroupASecondLeader` |
 | [180](180-leaders-lost-on-a-slow-network.md) | While all round trips take two to four seconds, the loss of the leaders leaves a payment in doubt for over 30 s. | Mend the network, and keep sending the payment. | `TestDoubtEndsInTimeThoughASlowClusterLosesItsLeaders` |
 | [105](105-leaders-killed-without-pause.md) | While every new leader is killed at once, payments stay in doubt, and for about three seconds more. That can pass 30 s. | Keep sending the payments, and find what kills the leaders. | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
@@ -180,7 +182,6 @@ These missed our bounds of time when they were last measured.
 - Nothing reclaims a reservation by itself. A phone's key cannot make requests or merge coins. A request's life goes by its host's clock.
 - Single payments can take a running list's money, which stops it until there is more (`TestAnotherPaymentLeavesAListItsMoney`). A reclaim that a wallet has forgotten does not bring its coin back.
 - A program's list is refused while an identical one is unfinished, or if an unfinished one that has paid one of its addresses is not repeated within 5 s. A corrected list is paid in full if the program also sees the first through ([1821](1821-second-list-is-refused.md), `TestASecondListToTheSamePayeesIsPaidThoughTheFirstIsRepeatedLate`). A list that lacks the money can be ended by a later one that shares a line ([2240](2240-list-loses-its-place-by-the-clock.md)).
-- A redeem that a succession has ended is listed as open for two more admission windows, or a minute if that is longer ([1802](1802-superseded-redeem-listed-open.md), `TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt`).
 - If only two honest sites answer while the issuer mints, an `Audit` under `WithTwoSites` can end with "try again" ([2082](2082-two-site-audit-fails-while-minting.md), `TestTheOnlyTwoSitesThatAnswerAgreeOnAnAuditWhileTheIssuerMints`).
 - Once a wallet has lost history, `Refund` needs `keyMade`, which callers that were written for 1bac1a95 do not send.
 - A redeem that is killed before it writes its file holds its coins until it expires ([1094](1094-unsaved-redeem-holds-its-coins.md), `TestARedeemThatWasKilledBeforeItsFileMakesNoOtherVoid`). After `issuer recover`, `issuer report` needs every earlier order's file.
