@@ -201,7 +201,8 @@ func (k *copies) isSuperseded(ctx context.Context, c Cluster) (bool, error) {
 	if p, err := k.ask(ctx, c, 0); err != nil || p.Result.Confirmed() {
 		return false, err
 	}
-	return slices.ContainsFunc(k.results, isUndecided), nil
+	undecided := slices.IndexFunc(k.results, isUndecided)
+	return undecided >= 0 && k.expiry(undecided) > info.Lineage.FirstExpiry()+int64(info.AdmissionWindow/time.Second), nil
 }
 
 // fate sends nothing. It returns the copy that is confirmed, or a rejection if none ever can be. Otherwise the result is undecided, or too old to say.
