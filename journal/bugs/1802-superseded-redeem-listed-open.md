@@ -34,3 +34,6 @@ The fix was only read, which found nothing.
 ## What is left
 
 `TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt` shows the delay, and is expected to fail.
+
+2027-01-10. We tried the first attempt again, in 41ce748d, and that test passed. But `TestASuccessionMakesAnEarlierRedeemVoid` failed: a copy that was admitted just before the succession can still settle, and was called void.
+The two tests give the wallet the same answers, so no wallet passes both. Only a cluster that told a copy in doubt from one never sent could end the delay, and that is not built. b365704e reverts it.
