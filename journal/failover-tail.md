@@ -42,6 +42,8 @@ They took 1.34, 1.23 and 2.36 s, where the next took 1.12, 1.14 and 1.96. In fiv
 | the backlog is gone, at about twice the load | 1,130 to 1,600 |
 
 Payments that were under way at the fault are 150 ms old already, and their answer takes 50 more. So the quickest recovery costs about 0.9 s, and the p99 of a run is 0.8 to 0.97.
+In half of the quiet runs, the last payment was due 20 to 50 ms after the fault, and was answered only as the backlog ended, though the oldest should start first. **That is worth about 0.2 s, and is not traced.**
+The client had sent it once, to a sound site. We guess that it spends change which a batch in doubt had staged, and so needs a retry. The simulator does not show it.
 
 The sites' return costs 0.5 to 1.6 s on one machine, and up to 8 on a noisy one. On a hundred machines that second cost nothing, so we put it down to the restarts' use of the shared cores. We did not measure that.
 
