@@ -45,4 +45,51 @@ The changelog's unreleased part has every upgrade step in two tables, and no lon
 
 The guarantees stayed the longest of these pages, at 3,000 words. We had aimed at 2,300, and could not get there without dropping a promise or one of its conditions.
 A client's author now needs the schema beside the protocol's page. The glossary lost the terms that only one page uses.
-Nobody has yet written a client from the shorter pages: the independent check's client was written from the long ones.
+
+## A second reading
+
+A reader who had written none of the pages compared thirteen of them with the long ones.
+
+**Four promises had become stronger than the code.**
+
+- "Expired" lost its condition about three clocks that are set back.
+- The 30 seconds lost the condition that three replicas are proven.
+- The operator's page promised that any three sites resume, without the condition about anchors in memory.
+- A replica was said to notice the removal of its log. It notices only that of the file which it is writing.
+
+**Several promises had gone,** and are back: a restore from whole logs loses nothing, a checker's death fails no payment, a thief of an operator's credential takes no majority, providers keep their programs through an upgrade,
+the client confirms only what its journal has, a bank answers only once two database servers have the change, and the wallet refunds no lost sale.
+
+**Several warnings had gone,** and are back.
+
+- Set the retention after a restore only once every wallet has rechecked.
+- A site with one host runs its checker beside its validator.
+- The default mirror is on the store's disk, and `OpenOrCreate` leaves the recovery phrase in a file. The page on installing used that call with no warning.
+- `ErrReceived` can follow a crash in a sale that succeeded. The page had said only to hand nothing over.
+- A change of leader can undo an attempt, and a question does not send the payment again.
+
+The known issues had lost three ways to lose money when those moved to the guarantees' limits, though the README still named one. The page repeats them now.
+The full list lacked bugs 7200 and 1041, and filed two wrong answers under other headings. Every test that it names has the tag `findings`, and it names every such test.
+
+### Following the pages
+
+We ran the commands with the real programs, on one machine, at b5b69bfd or just before.
+
+| page | what ran | what was wrong |
+|---|---|---|
+| README, wallet | the demo, a sale, keys, a refund, an old copy, a restore from the mirror | The format of a request lacked `provider`. |
+| service | calls, a list, a statement, the feed | The first `curl` ran before the service listened. Its passphrase locked the user out of the demo's wallets. Nothing said how to pay a request. |
+| issuer, retail | mints, a redeem, a list, the report, a change of holders, a phone, a reservation, a proof | More commands need `--wallet` in the demo. The phone's owner had a name that the service's page had taken. An order's life was not given. |
+| protocol | a new client of 25 lines, for format 1 and plain calls | Nothing, but the names of `Info`'s fields and of the coins' states were only in the schema. |
+| bank | two servers of PostgreSQL, a standby's takeover, a delivery, a cut-off | Nothing. |
+| operating, changing, backup | `init` with real keys, bundles, the licence, `anchors`, credentials, `add-shard`, `node --check`, a backup with `verify` and `prune` | A replica refuses anchors on its data's device, and the steps did not say where the keys for S3 go. |
+| restore | all six steps, with three sites destroyed | Nothing. |
+
+No command lost money or gave a wrong answer. Every `kestrel` command and flag on the pages exists, and the table of alerts matches the rules.
+
+### What was not checked
+
+- Nothing ran under systemd, with S3, with anchors on a second device, or across two releases. Nor did the other changes, `refound-map`, `vouch`, streams or format 3's bytes.
+- We compared the defaults, prices and most limits with the code's constants. We did not trace the two limits of a coordinator whose shard is away.
+- No measured figure was measured again. The waits in the known issues are from runs of earlier commits, and some may have been mended since.
+- The pages on architecture, evaluating, format 3, terms, installing and signatures were read, but not compared with the long ones. The known issues were compared only with the full list.
