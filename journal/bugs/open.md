@@ -7,7 +7,7 @@ The tests that are named show an open bug, so they are expected to fail, and run
 
 ## Losses and wrong answers
 
-A cure of each of the first four was tried, and reverted. Signed confirmations would cure 1462, but are not built. The last two have only been narrowed. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
+A cure of each of these but the last was tried, and reverted. Signed confirmations would cure 1462, but are not built. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
 
 | what can happen | what to do | test |
 |---|---|---|
@@ -146,12 +146,12 @@ These missed our bounds of time when they were last measured.
 - **A machine that loses half its time can still lead.** At the peak, one such leader in twelve took 6 s to hand over, and payments waited 3.5 s. If two sites are lost at the same moment, it can win a coordinator's election and then hand over, which cost 2.5 to 2.7 s ([the runs](../slow-leaders.md#what-is-left)).
 - An election amid an overload costs 4 s ([6900](6900-a-resend-storm-follows-an-election.md)), and a faulty leader that follows two removals amid a backlog stays for 4 to 16 s ([6950](6950-each-new-leader-is-removed-before-it-clears-the-backlog.md)). A cluster that loses half of its cores keeps changing leaders ([5600](5600-builds-beside-the-independent-check.md)). The lead can return to a site that loses large packets ([4400](4400-the-lead-returns-to-a-black-hole.md)).
 - **Load can still end a leader's term,** if it fills a machine's link until heartbeats stall. On separate machines, three times the peak so moved four groups of five. And a leader that fails amid the backlog of a step from idle can stay for a minute, if it still carries half of its best. Leave the links and cores room ([the journal](../loaded-leaders.md)).
-- **Slow leaders:** one whose host takes its time is not noticed if the kernel counts that time as its own, as Linux does without `CONFIG_PARAVIRT_TIME_ACCOUNTING`. One that succeeds a slow leader, and is slow at once, is kept for up to 30 s. Of leaders whose logs are late, the third in a row may be kept for 30 s, unless one of the others crashed ([1344](1344-third-slow-leader.md), `TestAThirdSlowLeaderIsReplacedInTime`). A failover just after slow links or disks, or within ten seconds of links that kept freezing, takes over 2 s ([1345](1345-slack-outlasts-slow-links.md), `TestLinksThatHaveJustStoppedFreezingDelayNoFailover`).
+- **Slow leaders:** one whose host takes its time is not noticed if the kernel counts that time as its own, as Linux does without `CONFIG_PARAVIRT_TIME_ACCOUNTING`. One that succeeds a slow leader, and is slow at once, is kept for up to 30 s ([7051](7051-a-robbed-successor-keeps-the-lead.md)). Of leaders whose logs are late, the third in a row may be kept for 30 s, unless one of the others crashed ([1344](1344-third-slow-leader.md), `TestAThirdSlowLeaderIsReplacedInTime`). A failover just after slow links or disks, or within ten seconds of links that kept freezing, takes over 2 s ([1345](1345-slack-outlasts-slow-links.md), `TestLinksThatHaveJustStoppedFreezingDelayNoFailover`).
 - **Slow disks and links:** syncs of up to 2 s at every site, with a fault, cost up to 18 s, and syncs of about 4 s pass 30 s ([1342](1342-slow-disks-spoil-elections.md), `TestDoubtEndsInTimeThoughEverySyncTakesManySeconds`). A path that jitters costs 9 s (`TestNoStepAmidLossWaitsForItsWindows`).
   At high rates, connections to most sites that are heard but not read cost up to 8 s ([1387](1387-unread-connections-at-several-sites.md)). A flooded validator tells honest providers to try again ([1389](1389-limits-of-the-providers-protocol.md), `TestAStarvedValidatorTellsNoHonestProviderToTryAgain`).
 - **A slow clock beside two lost sites** can make payments too early, if its host was down for minutes, its monotonic clock is slow too, or the cluster has just been restored ([1641](1641-slow-clock-holds-time-back.md), `TestASlowClockThatRestartsBesideTwoLostSitesDoesNotHoldTimeBack`).
 - **Restarts amid moves,** beside two lost sites, took up to 23 s on scarce cores ([1684](1684-restarts-amid-moves.md)). One cause is that a new host loses its links as it enters service (`TestANewHostsLinkOutlivesItsEntryIntoService`). During or just after a backlog, a client leaves a lost site half a second later than usual ([1602](1602-second-lost-site-is-left-late.md), `TestASiteThatIsLostJustAfterABacklogIsLeftInTime`).
-- **Two lost sites at the peak** usually cost 1.1 to 1.3 s on a quiet machine, but cost 1.9 s in two runs. That has not been traced ([the runs](../climbing.md#on-one-quiet-machine)).
+- **Two lost sites at the peak** usually cost 1.1 to 1.3 s on a quiet machine, but have cost up to 2.2 s. One cause is mended, but a follower that is short of cores can still split the leaders between two sites ([7050](7050-one-stop-splits-the-leaders.md), [the runs](../failover-tail.md)).
 - **Two lost sites beside a machine that has half its time** cost up to 1.6 s in the simulator, and 3.6 s on real processes. On separate hosts that lost half their time, they cost 1.5 to 1.7 s ([3300](3300-scarcity-collapses-the-cluster.md), [the runs](../climbing.md)).
 - **On one machine whose host took up to nine of its 32 cores,** restarting the sites in turn cost 12 s, and a run that rotated the authority beside two lost sites had not ended after 85 s ([the runs](../scarcity.md#with-the-new-control)).
 - **A step from idle to the peak** moved sound leaders in one simulated run of 24, which cost 1.3 s ([3301](3301-the-step-from-idle-moves-sound-leaders.md)).
