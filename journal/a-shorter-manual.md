@@ -73,7 +73,7 @@ The full list lacked bugs 7200 and 1041, and filed two wrong answers under other
 
 ### Following the pages
 
-We ran the commands with the real programs, on one machine, at b5b69bfd or just before.
+We ran the commands with the real programs, on one machine, at e835be8f, with no load and no faults but those named.
 
 | page | what ran | what was wrong |
 |---|---|---|
@@ -83,13 +83,14 @@ We ran the commands with the real programs, on one machine, at b5b69bfd or just 
 | protocol | a new client of 25 lines, for format 1 and plain calls | Nothing, but the names of `Info`'s fields and of the coins' states were only in the schema. |
 | bank | two servers of PostgreSQL, a standby's takeover, a delivery, a cut-off | Nothing. |
 | operating, changing, backup | `init` with real keys, bundles, the licence, `anchors`, credentials, `add-shard`, `node --check`, a backup with `verify` and `prune` | A replica refuses anchors on its data's device, and the steps did not say where the keys for S3 go. |
-| restore | all six steps, with three sites destroyed | Nothing. |
+| restore | retiring, claims, the plan, the build, the fetch, the licence and `recheck`, with three sites destroyed | Nothing. |
+| certificates, changing | a renewal, a coin key, a rotation of the authority, a drain, and a revoked replica's move | Nothing. |
 
 No command lost money or gave a wrong answer. Every `kestrel` command and flag on the pages exists, and the table of alerts matches the rules.
 
 ### What was not checked
 
-- Nothing ran under systemd, with S3, with anchors on a second device, or across two releases. Nor did the other changes, `refound-map`, `vouch`, streams or format 3's bytes.
-- We compared the defaults, prices and most limits with the code's constants. We did not trace the two limits of a coordinator whose shard is away.
+- Nothing ran under systemd, with S3, with anchors on a second device, or across two releases. Nor did the other changes, `authority replace`, `refound-map`, `vouch`, streams, format 3's bytes or the wallet page's Go code.
+- We compared the defaults, prices and most limits with the code's constants. We did not trace the two limits of a coordinator whose shard is away. Many of the guarantees' times, such as ten seconds for three sound sites, are no constant, and only the fault tests judge them.
 - No measured figure was measured again. The waits in the known issues are from runs of earlier commits, and some may have been mended since.
 - The pages on architecture, evaluating, format 3, terms, installing and signatures were read, but not compared with the long ones. The known issues were compared only with the full list.

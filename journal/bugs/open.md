@@ -24,7 +24,7 @@ These fail too, and always will. The arguments are in [founding once](../foundin
 
 | limit | test |
 |---|---|
-| three disks that go back, which a client [does not always notice](1041-client-acts-on-a-ledger-that-went-back.md#what-is-left), and a false `vouch`, which the status [may offer](1460-status-offers-a-word-that-a-peer-refutes.md) | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
+| three disks that go back, which [a client](1041-client-acts-on-a-ledger-that-went-back.md#what-is-left) and [a validator](1381-validator-acts-on-a-ledger-that-went-back.md#what-is-left) do not always notice, and a false `vouch`, which the status [may offer](1460-status-offers-a-word-that-a-peer-refutes.md) | `TestNoPaymentIsLostWhenThreeDisksGoBack`, `TestNoPaymentIsLostByAFalseVouch` |
 | wrong memory ([1303](1303-limits-that-no-rule-removes.md)) | `TestABitThatFlipsAfterTheLastCheckChangesNoAnswer`, `TestAWrongStateNeverBecomesTheOnlyOne` |
 | a restore without a provider's claims, or those of [one of its senders](902-short-file-of-claims.md#what-no-restore-can-see) | `TestARestoreLosesNoPaymentOfASilentProvider` |
 | a second ledger ([1461](1461-fresh-or-very-old-bundles-found-a-second-ledger.md)) | `TestASecondStoreWithASecondOfflineFoundsNoSecondLedger` |
