@@ -18,9 +18,11 @@ import (
 )
 
 // followerWith returns a follower at the newest level, which has the even coins below twice some number.
-func followerWith(t *testing.T, coins uint64) *Shard {
+func followerWith(t *testing.T, coins uint64) *Shard { return followerOf(t, 2, coins) }
+
+func followerOf(t *testing.T, partBits int, coins uint64) *Shard {
 	s, err := Open(nil, storage.Checkpoint{}, Config{
-		Self: protocol.Node{Role: protocol.Shard, Site: 1}, Layout: protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 2}, Log: slog.New(slog.DiscardHandler),
+		Self: protocol.Node{Role: protocol.Shard, Site: 1}, Layout: protocol.Layout{Coordinators: 1, Shards: 1, PartBits: partBits}, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -193,9 +193,12 @@ func (s *Shard) postPieces(to protocol.Node, ask protocol.ViewAsk) bool {
 			reply.To++
 		}
 	}
+	sum := guard.Shallow(reply)
 	s.out.Local = append(s.out.Local, statemachine.Envelope{
 		To: to, Message: reply,
-		Intact: func() bool { return p.plus.intact(ask.Piece, end) && p.minus.intact(ask.Piece, end) },
+		Intact: func() bool {
+			return sum == guard.Shallow(reply) && p.plus.intact(ask.Piece, end) && p.minus.intact(ask.Piece, end)
+		},
 	})
 	return true
 }

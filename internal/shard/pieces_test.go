@@ -133,3 +133,21 @@ func TestABitThatFlipsInThePiecesIsFoundOnceTheirFrameIsMade(t *testing.T) {
 		}
 	}
 }
+
+// Bug 7400.
+func TestABitThatFlipsBesideThePiecesOfAReplyIsFoundToo(t *testing.T) {
+	s, _, _ := sortingFollower(t)
+	sent := stepUntilSorted(s).Local[0]
+	view := sent.Message.(*protocol.View)
+	was := *view
+	for name, flip := range map[string]func(){
+		"next piece": func() { view.NextPiece ^= 1 },
+		"owned":      func() { view.Owned ^= 1 },
+		"length":     func() { view.Plus = view.Plus[:len(view.Plus)-protocol.HashBytes] },
+	} {
+		if flip(); sent.Intact() {
+			t.Errorf("a change of its %s went unnoticed", name)
+		}
+		*view = was
+	}
+}
