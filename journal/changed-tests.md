@@ -993,7 +993,7 @@ Three readers who wrote none of these changes judged them.
 | `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | verdict: awaited |
 | `TestAClientDoesNotGoBackToAnOlderList` | 3184edbf: it looks for the thief 70 times over seven seconds, and not once. | Stricter, by a second reader. The first look is at the same moment, and the others span two rounds of three seconds. A sound client never knows the thief, so they cannot fail by chance. It caught its planted bug. |
 | `wantConfirmed` of package `cli` | After it has failed, it prints the nodes' logs and the status ([7200](bugs/7200-five-payments-stall-after-a-shard-is-added.md)). | No limit or assertion changed. Verdict: awaited. |
-| `TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut`, `TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces`, `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`, `BenchmarkView` | A large range is now [sorted off the loop](the-shards-loop.md), so they also run the shard's `Effects.Work`. The third compares folded hashes, as the pieces now hold those, and also requires their digest to be right. | verdict: awaited |
+| `TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut`, `TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces`, `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`, `BenchmarkView` | A large range is now [sorted off the loop](the-shards-loop.md), so they also run the shard's `Effects.Work`. The third compares folded hashes, as the pieces now hold those, and also requires their digest to be right. | As strict, by a second reader. The first two keep their assertions, over the messages of every step. Folding could hide a wrong byte from the third, but the digest that it now requires is of whole hashes. The benchmark asserts nothing. |
 | `TestAnOldCopyListsNoPaidRefundAsOwed`, `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` | They were expected failures, and now pass. The first wanted the refund called doubtful, and now wants the list refused, and the refund doubtful after a look ([1000](bugs/1000-machine-is-put-back.md#reads-without-the-cluster)). The second also tries three other reads. | verdict: awaited |
 | `keepBooks` | Its `wallet refunds` names the cluster, without which a refund is no longer called owed. No assertion changed. | verdict: awaited |
 | `TestARecordSaysWhenTooFewSitesHaveToldTheTime`, `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock` | A record now marks that it knows the sites' time, and not that it does not ([1469](bugs/1469-backups-clock-sets-the-restored-time.md)). The second's record has no mark, like one of 1952eb96. No assertion changed. | verdict: awaited |
