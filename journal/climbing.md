@@ -195,8 +195,9 @@ No answer was wrong, but **the run did not hold, and its audit did not finish.**
 
 - **The audit took a shard's loop from 43% of a core to 84%,** on average over 27 replicas. Those on robbed machines fell behind.
 - **The look-ups collapsed in the client.** We first suspected the validators, which ask more replicas when one is late, and at last the log. But profiles showed a fifth less work on look-ups at both roles, and next to none in the log.
-  The client's window for questions grew only by answers that came within 300 ms. A look-up took about 280, and the audit added 50. So it took a slow cluster for a full link.
-  Validators now say how long they held a question, and the client leaves that time out.
+  The client's window for questions grew only by answers that came within 300 ms. A look-up took about 280, and 400 once the audit had begun. So we infer that it took a slow cluster for a full link.
+  Validators now say how long they held a question, and the client leaves that time out. On a fake clock, eight seconds of questions that take 330 ms each took 21 s before, and take 8.3 now.
+  **Real processes on one machine showed no gain,** in three runs each with look-ups of 235 ms and of 340. Neither side collapsed, probably because the room that payments leave covers about 430 ms.
 
 ### Twenty coordinators
 
@@ -214,6 +215,11 @@ The figures are of 29 of the 30 generators, and we did not wait for the closing 
 
 We had expected twice the frames between coordinators and shards to cost more than they gained. `init` now gives a coordinator 50,000 a second when leaders are spread.
 Its sums count 0.15 cores for an idle coordinator, where they counted 0.3, which these figures show to be too much. Once two sites are lost, up to three of a host's five coordinators may lead.
+
+## The last questions
+
+The shard's loop has since [got lighter](the-shards-loop.md), and payers [steer away](steering-away.md) from a late coordinator. One machine cannot show what noisy hosts do to either.
+At the brief's size, in three runs: what do the step from idle, `robbed-some` and `robbed-two-sites` cost now? And at the large size: do `phones` hold for ten minutes, with audits, `robbed-some` and two sites lost for two minutes? What is the highest rate that holds for five?
 
 ## On one quiet machine
 
