@@ -152,9 +152,9 @@ func (t *Table[R]) scratch() *[2]stride {
 func (t *Table[R]) aimAll(next *stride, records []R) []search {
 	hot.FetchBytes(Bytes(records[min(hot.Stride, len(records)):min(2*hot.Stride, len(records))])) // the processor loses track of a column amid the bursts
 	records, next.moves = records[:min(hot.Stride, len(records))], t.moves
-	searches, addresses, pool := next.all[:len(records)], &next.addresses, t.pool
+	searches, addresses, parts, pool := next.all[:len(records)], &next.addresses, t.parts, t.pool
 	for i, key := range keysOf(records, next.keys[:]) {
-		searches[i].part, searches[i].key = t.part(t.PartOf(&records[i])), key
+		searches[i].part, searches[i].key = &parts[t.PartOf(&records[i])], key
 	}
 	if !t.listsAreCached() {
 		for i := range searches {

@@ -145,7 +145,7 @@ func (t *Table[R]) Stage(h *Holding[R], i int) bool {
 
 // Resume holds a record again, in a table that was saved while it was held. It reports whether the table fits that.
 func (t *Table[R]) Resume(h *Holding[R], i int) bool {
-	s := search{part: t.part(t.PartOf(&h.records[i])), key: Key(&h.records[i])}
+	s := search{part: &t.parts[t.PartOf(&h.records[i])], key: Key(&h.records[i])}
 	if h.state == locked {
 		t.makeRoom(&s)
 	}
@@ -217,26 +217,24 @@ var noEntry entry
 // locate starts to fetch the entries of the first of some held records, and returns their addresses.
 func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, h *Holding[R], indexes []uint32) (entries []unsafe.Pointer) {
 	var gathered [hot.Stride]place
-	var parts [hot.Stride]*part
-	pool, places := t.pool, gathered[:min(hot.Stride, len(indexes))]
+	parts, pool, places := t.parts, t.pool, gathered[:min(hot.Stride, len(indexes))]
 	for i := range places {
 		places[i] = h.places[indexes[i]]
-		parts[i] = t.part(places[i].part() & (len(t.parts) - 1))
 	}
 	if entries = room[:len(places)]; !t.listsAreCached() {
-		for i := range places {
-			entries[i] = unsafe.Pointer(parts[i])
+		for i, at := range places {
+			entries[i] = unsafe.Pointer(&parts[at.part()&(len(parts)-1)])
 		}
 		hot.Fetch(entries)
 		for i, at := range places {
-			entries[i] = pageEntry(parts[i].index.pages, at.bucket()/pageBuckets)
+			entries[i] = pageEntry(parts[at.part()&(len(parts)-1)].index.pages, at.bucket()/pageBuckets)
 		}
 		hot.Fetch(entries)
 	}
 	for i, at := range places {
 		e := unsafe.Pointer(&noEntry)
 		if at != 0 && at.even() {
-			e = unsafe.Add(pool.at(parts[i].index.pages[at.bucket()/pageBuckets]), uintptr(at)*unsafe.Sizeof(noEntry)%pageBytes)
+			e = unsafe.Add(pool.at(parts[at.part()].index.pages[at.bucket()/pageBuckets]), uintptr(at)*unsafe.Sizeof(noEntry)%pageBytes)
 		}
 		entries[i] = e
 	}
@@ -246,7 +244,7 @@ func (t *Table[R]) locate(room *[2 * hot.Stride]unsafe.Pointer, h *Holding[R], i
 
 // free ends the holds on the first of some records, and reports whether all their entries were as the holding had left them.
 func (t *Table[R]) free(h *Holding[R], indexes []uint32, entries []unsafe.Pointer) (sound bool) {
-	places, state, sound := h.places, h.state, true
+	places, parts, state, sound := h.places, t.parts, h.state, true
 	for i, index := range indexes[:len(entries)] {
 		at := places[index]
 		places[index] = 0
@@ -256,7 +254,7 @@ func (t *Table[R]) free(h *Holding[R], indexes []uint32, entries []unsafe.Pointe
 		case state == staged:
 			*e ^= staged ^ plain
 		default:
-			p := t.part(at.part())
+			p := &parts[at.part()]
 			if *e, p.locks = 0, p.locks-1; at&displaced != 0 {
 				if key := Key(&h.records[index]); t.expect(at&checkMask == checkOf(key)) {
 					p.index.countPassed(&t.pool, key, at.bucket(), -1)

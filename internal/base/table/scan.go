@@ -26,7 +26,7 @@ func (t *Table[R]) ScanIndex(part int) *Scan[R] { return t.ScanCopy(part, nil) }
 
 // ScanCopy begins a scan which passes on each record with its position, and again whenever another takes that position.
 func (t *Table[R]) ScanCopy(part int, write func(position uint32, records []R)) *Scan[R] {
-	s := &Scan[R]{part: t.part(part), write: write}
+	s := &Scan[R]{part: &t.parts[part], write: write}
 	t.scans = append(t.scans, s)
 	return s
 }
@@ -148,7 +148,7 @@ func (t *Table[R]) Intact(part int) bool {
 	for _, run := range t.Runs(part) {
 		digest += digestOf(run)
 	}
-	return digest == t.part(part).digest
+	return digest == t.parts[part].digest
 }
 
 // Indexed is a whole [Table.ScanIndex] at once.

@@ -10,7 +10,7 @@ import (
 
 // begin starts the search for a record.
 func (t *Table[R]) begin(s *search, r *R) {
-	s.part, s.key = t.part(t.PartOf(r)), Key(r)
+	s.part, s.key = &t.parts[t.PartOf(r)], Key(r)
 	t.restart(s)
 }
 
