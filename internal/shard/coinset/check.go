@@ -8,7 +8,7 @@ import (
 )
 
 // sliceCoins is how many coins one call checks. Each takes about 30 ns.
-const sliceCoins = 16 << 10
+const sliceCoins = 8 << 10
 
 // checks is the parts that are to be checked for flipped bits.
 type checks struct {
