@@ -57,7 +57,7 @@ One shard of 92 million coins took 60,000 payments a second for 12 s, with one a
 | longest wait, ms | 319, 305, 446 | 427, 399, 583 |
 
 The whole machine stalled in the run with 522 ms, and the 310 is not traced. So we ran four more of each, with half the coins. The p99 was 208, 219, 259 and 214 ms before, and 202, 226, **320** and 214 after. The machine stalled in the third run of each.
-The idle audit took 2.4 to 2.6 s before, and 1.8 after. The median second's p99 was 191 to 256 ms before, and 184 to 206 after. **These runs show no gain in the p99, and do not rule out a small loss.** No loop was near full in them.
+The idle audit took 2.4 to 2.6 s before, and 1.8 after. The median second's p99 was 191 to 256 ms before, and 183 to 206 after. **These runs show no gain in the p99, and do not rule out a small loss.** No loop was near full in them.
 
 ## Why it is safe
 
