@@ -55,7 +55,7 @@ Once a copy of the payment has come, any further validator now waits for its out
 
 ## What is left
 
-- **It has not run on separate machines,** or with more than five coordinators.
+- **It has not run on separate machines,** nor usefully with more than five coordinators. Ten coordinators and ten validators were too many for four cores: that cluster collapsed, with and without the change.
 - A slow shard delays every site alike, and the client cannot know that until it has tried the others. In the model, half of the payments left home in the second after a stall. Each then takes about 50 ms longer, and validators send more frames.
 - It helps only payments that are steered shortly before they are sent, by the client that sends them.
 - A validator's entrance still shuts for all its coordinators while one has no credit. Steering away makes that rarer.
