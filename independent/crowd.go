@@ -61,6 +61,7 @@ func (t turn) settleTogether(payments []*payment, pause time.Duration, avoided s
 			replies <- reply{payment: p}
 		}
 	}
+	t.askSecondSite(s, payments...)
 	for looks := time.Tick(lookEvery); len(open) > 0; {
 		select {
 		case r := <-replies:

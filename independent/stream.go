@@ -20,9 +20,10 @@ const (
 	reconnectAfter  = 5 * time.Second
 	maxMessageBytes = 600_000 // of payments: base64 adds a third, and the limit is 1 MiB
 	maxMessageItems = 4096
+	headBytes       = 5
 )
 
-// A sending is one copy of a payment on one stream.
+// A sending is one copy of a payment on one stream or, if nobody waits for its reply, the payment's ref.
 type sending struct {
 	payment *payment
 	asked   Moment
@@ -35,7 +36,13 @@ type reply struct {
 	reason  string
 }
 
-func (c sending) answer(reason string) { c.replies <- reply{c.payment, reason} }
+func (c sending) isRef() bool { return c.replies == nil }
+
+func (c sending) answer(reason string) {
+	if !c.isRef() {
+		c.replies <- reply{c.payment, reason}
+	}
+}
 
 // A stream keeps one SubmitStream call open to one validator, on a connection of its own.
 type stream struct {
@@ -84,20 +91,38 @@ func (s *stream) keepOpen(ctx context.Context, provider *caller) {
 // inFlight holds the copies that one call has yet to answer, by their numbers.
 type inFlight struct {
 	sync.Mutex
-	copies map[uint64]sending
-	next   uint64
+	copies     map[uint64]sending
+	next       uint64
+	takesRefs  bool
+	lookUps    map[uint64]chan<- []string
+	nextLookUp uint64
+
+	send  func(request) (sent bool)
+	ended <-chan struct{}
+}
+
+func (f *inFlight) number(c sending) {
+	f.copies[f.next] = c
+	f.next++
 }
 
 func (s *stream) call(ctx context.Context, client *http.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	body, requests := io.Pipe()
 	context.AfterFunc(ctx, func() { body.Close() })
-	flight := &inFlight{copies: map[uint64]sending{}}
+	flight := &inFlight{copies: map[uint64]sending{}, lookUps: map[uint64]chan<- []string{}, ended: ctx.Done()}
+	flight.send = func(r request) bool {
+		message := s.encode(make([]byte, headBytes), r)
+		binary.BigEndian.PutUint32(message[1:], uint32(len(message)-headBytes))
+		_, err := requests.Write(message) // a pipe takes one write at a time
+		return err == nil
+	}
 	var writer sync.WaitGroup
-	writer.Go(func() { s.write(ctx, requests, flight) })
+	writer.Go(func() { s.write(ctx, flight) })
 	watchdog := time.AfterFunc(reconnectAfter, cancel)
 	defer func() {
 		watchdog.Stop()
+		s.takingCoins.Store(nil)
 		cancel()
 		writer.Wait()
 		requests.Close()
@@ -121,24 +146,27 @@ func (s *stream) call(ctx context.Context, client *http.Client) error {
 	}
 }
 
-func (s *stream) write(ctx context.Context, w io.Writer, flight *inFlight) {
-	const headBytes = 5
-	message := make([]byte, headBytes)
+func (s *stream) write(ctx context.Context, flight *inFlight) {
 	for sleep(ctx, gatherFor) {
 		for len(s.queue) > 0 {
-			var payments [][]byte
+			var payments, questions request
+			var refs []sending
 			flight.Lock()
-			for size := 0; len(s.queue) > 0 && size < maxMessageBytes && len(payments) < maxMessageItems; {
-				c := <-s.queue
-				flight.copies[flight.next] = c
-				flight.next++
-				payments = append(payments, c.payment.bytes)
-				size += len(c.payment.bytes)
+			for size := 0; len(s.queue) > 0 && size < maxMessageBytes && len(payments.Payments)+len(refs) < maxMessageItems; {
+				if c := <-s.queue; !c.isRef() {
+					flight.number(c)
+					payments.Payments = append(payments.Payments, c.payment.bytes)
+					size += len(c.payment.bytes)
+				} else if flight.takesRefs {
+					refs = append(refs, c)
+				}
+			}
+			for _, c := range refs {
+				flight.number(c)
+				questions.Refs = c.payment.appendRef(questions.Refs)
 			}
 			flight.Unlock()
-			message = s.encode(message[:headBytes], payments)
-			binary.BigEndian.PutUint32(message[1:], uint32(len(message)-headBytes))
-			if _, err := w.Write(message); err != nil {
+			if payments.Payments != nil && !flight.send(payments) || refs != nil && !flight.send(questions) {
 				return
 			}
 		}
@@ -146,7 +174,7 @@ func (s *stream) write(ctx context.Context, w io.Writer, flight *inFlight) {
 }
 
 func (s *stream) readOne(r io.Reader, flight *inFlight) error {
-	var head [5]byte
+	var head [headBytes]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
 		return err
 	}
@@ -158,7 +186,8 @@ func (s *stream) readOne(r io.Reader, flight *inFlight) error {
 		return fmt.Errorf("the stream was ended: %s", message)
 	}
 	numbers, reasons, err := s.decode(message)
-	if err != nil {
+	rest, asideErr := s.decodeAside(message)
+	if err := errors.Join(err, asideErr); err != nil {
 		return err
 	}
 	if len(numbers) != len(reasons) {
@@ -173,14 +202,16 @@ func (s *stream) readOne(r io.Reader, flight *inFlight) error {
 			return s.breach("a payment was answered twice, or without being sent")
 		}
 		delete(flight.copies, number)
-		s.record.addAnswer(Answer{c.payment.number, s.site, false, reasons[i], c.asked, heard})
-		if isFinal(reasons[i]) && s.lastFinal.Swap(int64(heard)) != int64(heard) {
+		s.record.addAnswer(Answer{c.payment.number, s.site, c.isRef(), reasons[i], c.asked, heard})
+		if c.isRef() {
+			s.streamed.refs.Add(1)
+		} else if isFinal(reasons[i]) && s.lastFinal.Swap(int64(heard)) != int64(heard) {
 			s.anyFinal.Store(int64(heard))
 		}
 		c.payment.heard(reasons[i])
 		c.answer(reasons[i])
 	}
-	return nil
+	return s.hearAside(rest, flight)
 }
 
 func (s *stream) breach(what string) error {
