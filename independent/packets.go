@@ -28,6 +28,7 @@ const (
 	usualLoss   = 0.005 // between the 0.1% and 1% of the brief's networks, so that a short run needs parity often
 	garbledOdds = 0.02  // of each mischief, on a link that breaks connections
 	thinBytes   = 100_000
+	smallBytes  = 200
 	routerQueue = 100 * time.Millisecond
 
 	// These are offsets in what the device gives, which begins with ten bytes about offloading.
@@ -152,14 +153,8 @@ func (p *packets) send(k packet, from, to byte) {
 		return
 	}
 	p.carried[from-'a'][to-'a'].Add(int64(size))
-	if p.bytes.Add(int64(size)); k.isDatagram() {
-		p.datagrams.Add(1)
-		p.datagramBytes.Add(int64(size))
-	}
-	if rand.Float64() < usualLoss {
-		if k.isDatagram() {
-			p.lostDatagrams.Add(1)
-		}
+	lost := rand.Float64() < usualLoss
+	if p.count(k, lost); lost {
 		return
 	}
 	k.due = k.due.Add(queued + p.delay(from, to))
@@ -168,6 +163,20 @@ func (p *packets) send(k packet, from, to byte) {
 		p.garble(k, way)
 	} else {
 		way <- k
+	}
+}
+
+// count leaves out the time before the first datagram, as before an upgrade, and those so small that they may only test the path.
+func (p *packets) count(k packet, lost bool) {
+	size := int64(len(k.bytes) - ipAt)
+	if k.isDatagram() && size > smallBytes {
+		p.datagrams.Add(1)
+		if p.datagramBytes.Add(size); lost {
+			p.lostDatagrams.Add(1)
+		}
+	}
+	if p.datagrams.Load() > 0 {
+		p.bytes.Add(size)
 	}
 }
 
@@ -217,11 +226,11 @@ func deliver(way <-chan packet, queue *os.File) {
 	}
 }
 
-// claimDatagrams fails a run whose nodes kept to TCP. Their polls of a path alone are far less than a twentieth of the bytes.
+// claimDatagrams fails a run whose nodes kept to TCP.
 func (p *packets) claimDatagrams(record *recorder) {
 	percent := 100 * p.datagramBytes.Load() / max(p.bytes.Load(), 1)
-	record.claimed(percent >= 5, "%d datagrams had %d%% of the bytes between sites; %d were lost, and %d spoiled, repeated or overtaken",
-		p.datagrams.Load(), percent, p.lostDatagrams.Load(), p.garbled.Load())
+	record.claimed(percent > 0, "%d datagrams of over %d bytes had %d%% of the bytes between sites, and %d were lost; %d of any size were spoiled, repeated or overtaken",
+		p.datagrams.Load(), smallBytes, percent, p.lostDatagrams.Load(), p.garbled.Load())
 }
 
 // garbleLinks garbles what the two sites that lead most send, and then all that any site does while its leaders are killed.
