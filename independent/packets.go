@@ -25,8 +25,10 @@ import (
 const (
 	tunName = "links"
 
-	usualLoss   = 0.005 // between the 0.1% and 1% of the brief's networks, so that a short run needs parity often
-	garbledOdds = 0.02  // of each mischief, on a link that breaks connections
+	// The brief's rates have the loss of its reference network. Lower ones have more, so that they too need parity often.
+	referenceLoss, usualLoss = 0.001, 0.005
+
+	garbledOdds = 0.02 // of each mischief, on a link that breaks connections
 	thinBytes   = 100_000
 	smallBytes  = 200
 	routerQueue = 100 * time.Millisecond
@@ -38,6 +40,7 @@ const (
 // packets carries real packets between the sites, under the faults of its links.
 type packets struct {
 	*links
+	loss     float64
 	underWay [5][5]chan packet
 
 	bytes, datagramBytes, datagrams, lostDatagrams, garbled atomic.Int64
@@ -50,11 +53,14 @@ type packet struct {
 
 func (p packet) isDatagram() bool { return p.bytes[protocolAt] == syscall.IPPROTO_UDP }
 
-func openPackets(l *links) (*packets, error) {
+func openPackets(l *links, o options) (*packets, error) {
 	if devices, err := net.Interfaces(); err != nil || slices.ContainsFunc(devices, func(d net.Interface) bool { return d.Flags&net.FlagUp != 0 }) {
 		return nil, errors.Join(errors.New("--packets needs a new network namespace: run it as root under unshare -n"), err)
 	}
-	p := &packets{links: l}
+	p := &packets{links: l, loss: usualLoss}
+	if o.stride() > 1 {
+		p.loss = referenceLoss
+	}
 	var queues []*os.File
 	for range 1 + runtime.NumCPU()/4 {
 		queue, err := openTUN()
@@ -153,7 +159,7 @@ func (p *packets) send(k packet, from, to byte) {
 		return
 	}
 	p.carried[from-'a'][to-'a'].Add(int64(size))
-	lost := rand.Float64() < usualLoss
+	lost := rand.Float64() < p.loss
 	if p.count(k, lost); lost {
 		return
 	}
