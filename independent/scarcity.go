@@ -74,18 +74,23 @@ func (s *stage) robSome() error {
 	return nil
 }
 
-// overload has three times the rate come due, and then lets the links carry a third of what that takes.
+// scarcitySteps has two overloads. At a low rate the second leaves little more than the nodes need when idle.
+func (s *stage) scarcitySteps() []func() error {
+	return []func() error{s.robTheLeader, s.robBesideTwoLostSites, s.robSome, func() error { return s.overload(55) }, func() error { return s.overload(33) }}
+}
+
+// overload has three times the rate come due, and then lets the links carry only a share of what that takes.
 // The guarantees let payments wait meanwhile, so it counts as an outage. None may expire, and the backlog must clear.
-func (s *stage) overload() error {
+func (s *stage) overload(percent int64) error {
 	l := s.cluster
-	s.last = "overload"
+	s.last = fmt.Sprintf("overload, with %d%% of the links that it needs", percent)
 	l.during(drawn, s.last, func() {
 		for _, site := range sites {
 			defer l.record.harm(string(site))()
 		}
 		s.load.overload.Store(true)
 		defer s.load.overload.Store(false)
-		limit := l.busiestLink(s.hold/2) / overloadFactor
+		limit := l.busiestLink(s.hold/2) * percent / 100
 		l.bytesPerSecond.Store(limit)
 		defer l.bytesPerSecond.Store(0)
 		before := s.load.confirmed.Load()
