@@ -232,8 +232,17 @@ func deliver(way <-chan packet, queue *os.File) {
 	}
 }
 
-// claimDatagrams fails a run whose nodes kept to TCP.
-func (p *packets) claimDatagrams(record *recorder) {
+// claim fails a run whose nodes kept to TCP, or whose device lost more than the links were meant to, because the tester fell behind.
+func (p *packets) claim(record *recorder) {
+	const sentField, droppedField = 10, 12 // see proc_net(5)
+	text, _ := os.ReadFile("/proc/self/net/dev")
+	var sent, dropped float64
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(strings.Replace(line, ":", " ", 1)); fields[0] == tunName {
+			_, _ = fmt.Sscan(fields[sentField]+" "+fields[droppedField], &sent, &dropped) // they stay 0, which fails
+		}
+	}
+	record.claimed(dropped < p.loss*sent, "the tester took %.0f packets, and came too late for %.0f", sent, dropped)
 	percent := 100 * p.datagramBytes.Load() / max(p.bytes.Load(), 1)
 	record.claimed(percent > 0, "%d datagrams of over %d bytes had %d%% of the bytes between sites, and %d were lost; %d of any size were spoiled, repeated or overtaken",
 		p.datagrams.Load(), smallBytes, percent, p.lostDatagrams.Load(), p.garbled.Load())
