@@ -34,6 +34,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told, also [at the peak and through a restore](checking-the-peak-and-restores.md).
 - [A check of credit, the columns and the rules for leaders](checking-credit-and-columns.md) found no wrong answer, and two collapses where cores were short.
 - [A check of level 3](checking-level-3.md) covers the upgrade to it, a restore, and the banks.
+- [A check of the final code](checking-the-final-code.md) adds datagrams, questions on streams, and robbed machines.
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [lots, columns and slices](lots-second-reading.md), [turns and delivery](turns-second-reading.md), [entries that go ahead and named look-ups](ahead-second-reading.md), [our server of HTTP/2](h2-second-reading.md), [hints, the client and the gateway](front-second-reading.md), [datagrams and the take-over](datagrams-second-reading.md), [the licence, the archive in S3 and the long log](licence-second-reading.md), [the bank's service](service-review.md) and [the backup](backup-review.md).

@@ -5,6 +5,20 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `e835be8f`
+
+**This is the latest check of the core, the upgrades and the banks.** It has the ids of the check of `1bac1a95`, and [its own page](checking-the-final-code.md) has the runs.
+They had real packets and questions on streams, at a few thousand payments a second or less, on shared cores. **No run lost a confirmed payment, spent a coin twice or changed a final answer.**
+
+| promises | verdict | note |
+|---|---|---|
+| B1 to B7, S1 to S8, S10, S12, F1, F2, F9, C1, U1, U2, RS1, RS9, RT4 | kept | |
+| W8, F5, U3, U4, SV1, SV6 | kept in part | |
+| B9, W3 | **broken** | Bug 7150, and four runs that collapsed on too few cores. |
+| W1, W2, W4 | **broken** on shared cores | Up to 22.8 s. The robbed faults cost under a second on free ones. |
+| C7, W7, A2 | **missed** on shared cores | One drain outlasted four minutes, and a status was critical with no fault. |
+| all others | not tried | B8 and B10 are among them. |
+
 ## The check of `4736fa4f`
 
 **This is the latest check of all three parts.** It came before the fixes numbered from 2340 on, and has the ids of the check of `1bac1a95`. Three outside tests made nine finds: five in the wallet and its service, four in the operator's tools, and none in the core.

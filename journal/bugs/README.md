@@ -654,5 +654,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [7050](7050-one-stop-splits-the-leaders.md) | One stop of a follower splits the new leaders between two sites | mended |
 | [7051](7051-a-robbed-successor-keeps-the-lead.md) | A successor that is robbed soon after a hand-over keeps the lead | mended in part |
 | [7052](7052-a-moved-payment-follows-its-question.md) | A payment that leaves a lost site follows its question | mended |
+| [7150](7150-nothing-settles-while-each-new-leader-is-killed.md) | Almost nothing settles while each new leader is killed | open |
 | [7200](7200-five-payments-stall-after-a-shard-is-added.md) | Five payments stalled once, just after a shard was added | open |
 | [7400](7400-a-views-frame-waits-unguarded.md) | A view's frame waits for the loop with no checksum | mended |
