@@ -56,7 +56,7 @@ The numbers in the last column are the check's rules. Rules 1 to 7 and 20 are ab
 | 25 | `S --plan unsynced --rate 200` | 643232967 | 29,108 | nothing lost with the unsynced writes of five sites; broke 12 and 15: 6.6 s |
 | 26 | `B --rate 2000 --duration 24s --audit-every 2s --fault robbed-two-sites` | 3922233894 | 56,000 | **one answer was called wrong, by a mistake in the workload**; longest 1.7 s |
 | 27 | the same, with `--fault overload --site-mbit 40` | 2524146150 | 80,000 | no wrong answer; the links carried it all |
-| 28 | `B --rate 500 --duration 15s --fault robbed-two-sites`, six times, printing each absent coin | 69861424, 2732821212, 3339579274, 3770488216, 2769367596 and one more | | the first, second and fourth showed that mistake; one gave no result |
+| 28 | `B --rate 500 --duration 15s --fault robbed-two-sites`, six times, printing each absent coin | 69861424, 2732821212, 3339579274, 3770488216, 4223773739, 2769367596 | | the first, second and fourth showed that mistake; in the fifth [a node hung as it started](bugs/1165-second-exec.md#a-hung-start-with-its-stacks) |
 | 29 | the same, twice, with the workload mended | 2432274418, 3425258807 | | no wrong answer |
 
 In run 17 the longest wait was 0.60 s under `robbed`, 0.97 s under `robbed-two-sites`, and 0.49 s under `robbed-some`.

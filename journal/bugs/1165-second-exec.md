@@ -22,3 +22,8 @@ A build with cgo that runs without `CAP_SYS_NICE` loses the slack, which [saved 
 ## Attack
 
 A second tester's 150 starts had no hang, which is too few to judge by.
+
+## A hung start, with its stacks
+
+2027-01-10. In [an outside check](../checking-the-final-code.md), a checker logged nothing for over a minute, on crowded cores. SIGQUIT showed its main goroutine in `runtime.gcStart`, "stopping the world", while `cli.Root` was still defining its flags.
+So it hung in Go's runtime, before the node had read a file. We have not found why.
