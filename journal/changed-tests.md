@@ -1002,3 +1002,4 @@ Three readers who wrote none of these changes judged them.
 | `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | verdict: awaited |
 | `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | verdict: awaited |
 | `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | verdict: awaited |
+| `decodeProtobuf`, `readOne` and `relay` of the independent check | Their numbers moved unchanged to `eachField`, `headBytes` and `links.delay`, which [questions on streams and real packets](checking-the-final-code.md) share. No limit changed. | verdict: awaited |

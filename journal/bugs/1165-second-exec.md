@@ -1,6 +1,6 @@
 # 1165. A node executes its program a second time at each start
 
-Mended, if that was the cause. 2027-01-09.
+Mended, but a start has [hung since](#a-hung-start-with-its-stacks), so that was not the only cause. 2027-01-09.
 
 ## How it showed
 

@@ -442,7 +442,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1162](1162-slow-replica-never-gets-ahead.md) | A replica that is slow to fetch or load a checkpoint never gets ahead | mended, within a bound |
 | [1163](1163-source-is-dropped-for-its-own-traffic.md) | A replica keeps dropping the source of its checkpoint | mended |
 | [1164](1164-far-replica-never-votes.md) | A wiped replica that is far from the other sites never votes again | mended |
-| [1165](1165-second-exec.md) | A node executes its program a second time at each start | mended, if that was the cause |
+| [1165](1165-second-exec.md) | A node executes its program a second time at each start | mended, but 461 has recurred |
 | [1166](1166-panic-waits-for-the-reader.md) | A program that panics hangs while the reader of its log is stalled | mended in part |
 | [1167](1167-forgotten-verdict.md) | A directory that is put back forgets that its state was outvoted | no bug |
 | [1168](1168-all-disks-fill.md) | All sites' disks fill at once | mended for new clusters |
