@@ -26,8 +26,8 @@ const (
 	maxEntryNames = 1 << 10
 	// maxKeptNames bounds each of the two generations of names that a replica remembers.
 	maxKeptNames = 1 << 14
-	// leastReadingHashes is what a look-up counts for in [Limits.LookupHashes], however few coins it has.
-	leastReadingHashes = 16
+	// maxReadings bounds the look-ups that wait. Each counts for at least its share of [Limits.LookupHashes], however few coins it has.
+	maxReadings = 1 << 14
 	// readSliceHashes is about how many coins are read in one step, so that a flood holds up no vote by more than a millisecond.
 	readSliceHashes = 8 << 10
 )
@@ -67,6 +67,7 @@ type naming struct {
 type reading struct {
 	protocol.Lookup
 	from     protocol.Node
+	weight   int // in hashes
 	deadline time.Duration
 	term     uint64 // for which states are read
 	readAt   uint64 // the count of entries at the last reading
@@ -74,7 +75,6 @@ type reading struct {
 }
 
 func (q *reading) name() lookupName { return lookupName{q.from, q.ID} }
-func (q *reading) weight() int      { return max(len(q.Hashes), leastReadingHashes) }
 
 // readings is any replica's part in named look-ups. Losing it costs a resend.
 type readings struct {
@@ -106,7 +106,7 @@ func (rs *readings) drop(ends func(*reading) bool) {
 	rs.waiting = slices.DeleteFunc(rs.waiting, func(q *reading) bool {
 		ended := ends(q)
 		if ended {
-			rs.hashes -= q.weight()
+			rs.hashes -= q.weight
 		}
 		return ended
 	})
@@ -137,7 +137,7 @@ func (rs *readings) expire(now time.Duration) {
 
 // receiveReading takes a look-up that is to be named, or to be backed. A copy is read afresh, since the reply may have been lost.
 func (s *Shard) receiveReading(now time.Duration, from protocol.Node, m *protocol.Lookup) {
-	rs, q := &s.readings, &reading{Lookup: *m, from: from, deadline: now + lookupTimeout}
+	rs, q := &s.readings, &reading{Lookup: *m, from: from, weight: max(len(m.Hashes), s.Limits.LookupHashes/maxReadings, 1), deadline: now + lookupTimeout}
 	rs.drop(func(old *reading) bool { return old.name() == q.name() && old.Way == q.Way })
 	if rs.hashes >= s.Limits.LookupHashes && !rs.awaitsName(q) {
 		rs.drop(rs.awaitsName) // the leader may never have had those, so they must not keep out one that can be answered
@@ -145,7 +145,7 @@ func (s *Shard) receiveReading(now time.Duration, from protocol.Node, m *protoco
 	if rs.hashes >= s.Limits.LookupHashes {
 		return
 	}
-	rs.waiting, rs.hashes, rs.stale = append(rs.waiting, q), rs.hashes+q.weight(), true
+	rs.waiting, rs.hashes, rs.stale = append(rs.waiting, q), rs.hashes+q.weight, true
 	if m.Way == protocol.Named && rs.namingOf(q.name()).term != s.leader.lookups.names.term {
 		s.leader.lookups.addName(q.name())
 	}
@@ -183,7 +183,7 @@ func (s *Shard) readSome(now time.Duration) (more bool) {
 		case q.term == n.term && q.readAt == entries || room <= 0:
 			return false
 		}
-		room, q.readAt = room-q.weight(), entries
+		room, q.readAt = room-q.weight, entries
 		return s.read(q, n.term)
 	})
 	rs.stale = room <= 0

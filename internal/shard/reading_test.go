@@ -83,3 +83,17 @@ func TestALookUpThatIsNeverNamedKeepsNoOtherOut(t *testing.T) {
 		t.Error("the leader did not name the second look-up")
 	}
 }
+
+// Bug 7203.
+func TestAsManySmallLookUpsWaitAsTheBoundHasHashesOrPlaces(t *testing.T) {
+	for hashes, want := range map[int]int{50: 50, 2 * maxReadings: maxReadings} {
+		p := newPair(t)
+		p.leader.SetLevel(release.Columns)
+		p.leader.Limits.LookupHashes = hashes
+		rs := &p.leader.readings
+		p.leader.receiveReading(0, protocol.Node{Role: protocol.Validator}, &protocol.Lookup{Hashes: []protocol.Hash{unspentCoin}, Way: protocol.Backing})
+		if got := hashes / rs.hashes; got != want {
+			t.Errorf("a bound of %d hashes holds %d look-ups of one coin, not %d", hashes, got, want)
+		}
+	}
+}
