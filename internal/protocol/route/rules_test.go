@@ -156,3 +156,21 @@ func TestAWaitIsInVainOnlyWhileTheGroupKeepsSayingThatItIsOnTime(t *testing.T) {
 		}
 	}
 }
+
+// Bug 7202. A leader whose first entry is held up says for 0.3 s that it is on time.
+func TestANewLeaderHasTimeToSayThatItIsLate(t *testing.T) {
+	r := newRig(nil)
+	r.wait(time.Second, false)
+	r.hear(2, protocol.Leading{Site: 2, Term: 6, Candidate: true})
+	r.InVain(r.now, 0, true)
+	r.now += 500 * time.Millisecond
+	began := r.now
+	for ; r.now < began+time.Second; r.now += route.WatchInterval {
+		if r.hear(2, protocol.Leading{Site: 2, Term: 6, OnTime: true}); r.InVain(r.now, 0, true) {
+			break
+		}
+	}
+	if took := r.now - began; took != 450*time.Millisecond {
+		t.Errorf("the wait was in vain after %v", took)
+	}
+}
