@@ -73,6 +73,7 @@ type copying struct {
 	fetchedBytes int64         // from this source
 	firstAt      time.Duration // when the source was chosen, or made its first offer
 	progressAt   time.Duration // the same, or when it last kept us busy
+	aloneAt      time.Duration // when we last had no other source at hand that answered promptly
 	offered      bool          // further offers are no progress
 	slowLinks    bool          // our round trips to every majority have been long, at some time since the source was chosen
 	askAt        time.Duration // for an offer
@@ -131,6 +132,14 @@ func (d *download) keepSource(now time.Duration, s RaftState, own *opened, reach
 		p := d.peers.at(was)
 		c.progressAt = max(c.progressAt, d.fetcher.ProgressAt(was))
 		patience := min(c.progressAt-c.firstAt, maxExtraWait)
+		// The source's own slow link may be what gives us slack. That is no reason to wait for it beside a quick one.
+		quick := func(k source.Candidate) bool {
+			return k.Host != was && !k.Reserve && !k.Lossy && !d.chooser.Failed(k) && now-d.peers.at(k.Host).AnsweredAt < source.Silence
+		}
+		if d.cfg.Slack() == 0 || !slices.ContainsFunc(candidates, quick) {
+			c.aloneAt = now
+		}
+		passedBy := now-max(c.progressAt, c.aloneAt) >= patience+answersAwaited*source.Silence
 		if c.slowLinks = c.slowLinks || d.cfg.Slack() > 0; c.slowLinks {
 			patience = min(c.progressAt-c.firstAt, maxSlowLinksWait)
 		}
@@ -140,7 +149,7 @@ func (d *download) keepSource(now time.Duration, s RaftState, own *opened, reach
 			patience += min(answersAwaited*d.cfg.Slack(), maxExtraWait)
 		}
 		withdrawn := fresh(p, now) && !p.Serves
-		if now-c.progressAt >= patience {
+		if now-c.progressAt >= patience || passedBy {
 			d.chooser.Fail()
 		} else if !reachable(p, now) && !withdrawn { // it may be back soon, but its speed is judged as any other's
 			candidates = slices.Insert(candidates, 0, source.Candidate{Host: was})

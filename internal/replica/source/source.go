@@ -134,13 +134,14 @@ func (c *Chooser) Order(candidates []Candidate) []protocol.Host {
 // Patience returns how long to wait for an answer. Once all the other candidates have failed it doubles
 // with each failure, in case it is our own link that is slow, which repeating the request would choke.
 func (c *Chooser) Patience(candidates []Candidate) time.Duration {
-	if slices.ContainsFunc(usable(candidates), func(k Candidate) bool { return k.Host != c.Source() && !c.failed(k) }) {
+	if slices.ContainsFunc(usable(candidates), func(k Candidate) bool { return k.Host != c.Source() && !c.Failed(k) }) {
 		return Silence
 	}
 	return timing.Backoff(Silence, maxPatience, c.failures)
 }
 
-func (c *Chooser) failed(k Candidate) bool { return c.records[k.Host] == record{tried: true} }
+// Failed reports whether a candidate has been given up.
+func (c *Chooser) Failed(k Candidate) bool { return c.records[k.Host] == record{tried: true} }
 
 func usable(candidates []Candidate) []Candidate {
 	if steady := slices.DeleteFunc(slices.Clone(candidates), func(k Candidate) bool { return k.Lossy }); len(steady) > 0 {
