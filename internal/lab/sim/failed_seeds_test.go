@@ -66,3 +66,9 @@ func TestTheOperatorVouchesBesideAReplicaThatCannotReadItsPromises(t *testing.T)
 func TestADeafValidatorsLookUpsKeepNoOthersOut(t *testing.T) {
 	requirePass(t, Run(1187517307, Options{Level: release.Columns}))
 }
+
+func TestSeedsThatOnceFailedByWaiting(t *testing.T) {
+	requirePass(t, Run(7200002088, Options{Level: release.Columns}))     // bug 7201
+	requirePass(t, Run(7200100107, Options{Fault: "each", Whole: true})) // bug 7202
+	requirePass(t, Run(7200003104, Options{Level: release.Columns}))     // bug 7203
+}
