@@ -387,3 +387,23 @@ Trimming Go's build cache by age also broke a build, since Go renews a file's ti
 
 `client-takes-an-older-list` was missed twice running after the client's changes for many providers. Its test waited for two more calls of `Info`, and looked for the thief once. We infer that one round now makes both calls, so that it looked too soon.
 It now keeps looking for two further rounds, and catches the bug. Nothing else in it changed.
+
+## Costs that had gone stale
+
+2027-01-10, at ba8cb13d. The logs of four partial runs add up to about 53,000 core-seconds, and to 61,000 if the planted bugs' seeds are stale. That alone is 28 minutes of 32 cores, so **no schedule reaches 25.**
+
+In one of them the step `planted` counted for all 32 cores and used five, so no other simulation began for eleven minutes. Many jobs had also grown or were new since their costs were recorded, and so began late.
+We replayed both schedules against the logged costs. No whole run was made, and the replay is hopeful.
+
+| all jobs end after, s | seeds are fresh | seeds are stale |
+|---|---|---|
+| before | 2,189 | 2,417 |
+| A simulation counts for at most half of the cores, by itself. | 2,087 | 2,445 |
+| The costs are taken from the logs, by itself. They give no memory, so those figures are the old ones. | 1,984 | 2,294 |
+| **Both** | 1,983 | 2,294 |
+| Both, with a quarter in place of half. Not taken, since still more threads would share the few idle cores. | 1,956 | 2,292 |
+
+So the cap gains only when the costs are wrong, which the search's always are. What stands in the way is the live jobs, which need 1,550 s of their 20 cores, and the 410 s of quiet ones after them.
+The flips of the working state are 2,100 runs of about 2.3 s, which is 4,800 of their 5,500 core-seconds, so more processes would save little. The simulator still has no function that takes 3% by itself.
+
+The three eased tests stand as [above](#packing-the-cores). `TestABurstEvictsNobody` still has its eight cores, and was not tried on fewer again.

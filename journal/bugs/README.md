@@ -656,4 +656,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [7052](7052-a-moved-payment-follows-its-question.md) | A payment that leaves a lost site follows its question | mended |
 | [7150](7150-nothing-settles-while-each-new-leader-is-killed.md) | Almost nothing settles while each new leader is killed | open |
 | [7200](7200-five-payments-stall-after-a-shard-is-added.md) | Five payments stalled once, just after a shard was added | open |
+| [7201](7201-a-slow-source-buys-itself-time.md) | A source's slow link buys it time, though another is quick | mended |
+| [7202](7202-a-new-leader-is-blamed-as-it-answers.md) | A shard's new leader is blamed just as it answers | mended |
+| [7203](7203-a-small-bound-holds-four-look-ups.md) | The simulator's small bound held only four look-ups | mended |
 | [7400](7400-a-views-frame-waits-unguarded.md) | A view's frame waits for the loop with no checksum | mended |
