@@ -62,7 +62,7 @@ The idle audit took 2.4 to 2.6 s before, and 1.8 after. The median second's p99 
 ## Why it is safe
 
 - **Freeing later.** Between a kept run and the end of its Resolve, the shard only swaps other shares back. A hash has one holder, so those touch other hashes. Freeing changes no position, and nothing that is saved.
-- **The copy** must have the range's digest plus its undo list's sum, which the sorting thread checks. That thread sums each piece, and the sum is checked after the frame has been made. Either failure stops the process, as before.
+- **The copy** must have the range's digest plus its undo list's sum, which the sorting thread checks. That thread sums each piece, and the sum is checked after the frame has been made. [The frame has a sum too](bugs/7400-a-views-frame-waits-unguarded.md). Any failure stops the process, as before.
 - **The threads** share nothing that changes: the loop gives the copy away, and nobody writes to the pieces. They go through `Effects.Work` and `Env.Go`, so the simulator runs them too.
 
 ## What we did not build
