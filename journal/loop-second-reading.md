@@ -2,7 +2,7 @@
 
 2027-01-10, of the changes since a4a3336f. The reader wrote none of [that work](the-shards-loop.md).
 
-It found no loss and no wrong answer. It found one guard that had become weaker, which is mended ([7400](bugs/7400-a-views-frame-waits-unguarded.md)).
+It found no loss and no wrong answer. It found [a guard that had become weaker](bugs/7400-a-views-frame-waits-unguarded.md) and [a missing bound](bugs/7401-requests-for-pieces-start-threads-without-bound.md). Both are mended.
 
 ## What was asked, and the answers
 
@@ -12,10 +12,10 @@ It found no loss and no wrong answer. It found one guard that had become weaker,
 | Can an entry move between its listing and its freeing? | Yes, but the list has indexes into the batch. Places are read only at the end, when nothing else changes. | The same test compares every position and every hold, and checks the index. |
 | Does the check of memory find less? | No. Its short cut needs the exact entry and the right part. Anything else gets the whole search. | Reading, and the planted bugs of the index |
 | Does a thread read what the loop changes? | No. A copy is used again only after its sort, and never if its view has ended. Pieces get fresh memory. | `TestReadersOfPiecesGetTheCutWheneverOtherThreadsEnd`, and real processes, under the race detector |
-| Is a frame used again while a validator tallies from it? | We saw no sign of that. Views below level 3 already pointed into their frames. | The same processes |
+| Is a frame used again while a validator tallies from it? | No. The transport copies any piece whose memory it will use again. | Reading, and the same processes |
 | Can pieces differ from the cut after an undo? | No. | That test compares them with a follower that never goes ahead. |
 | Does a sum cover every wait? | Two waits had none. | [7400](bugs/7400-a-views-frame-waits-unguarded.md) |
-| Is memory bounded? | Copies and pieces are, by eight ranges each. Frames that are being made have no bound of their own. | Reading. A validator asks again only after an answer or a timeout. |
+| Is memory bounded? | Copies and pieces are, by eight ranges each. Frames that were being made had no bound. | [7401](bugs/7401-requests-for-pieces-start-threads-without-bound.md) |
 | Does the simulator run the same code? | Yes, through the same server. It runs each job in one go, so it cannot show a race. | Reading |
 
 We also read these, and found nothing: a second validator's patient question, and the mends of bugs 7201 to 7203. None of them changes what is decided or stored.
@@ -39,7 +39,7 @@ One wrong guess: a first run of `chaos` had pieces from 8 KB, which its ranges m
 ## What was not reached
 
 - Ranges and rates of the large size, and separate machines.
-- The cost of the mend to the loop was not timed.
-- A flood of requests for views from a stolen validator. Each would start a thread, where the loop used to set the pace.
+- The cost of the frame's sum to the loop was not timed.
+- A flood of requests for views, on real processes.
 - A rolling upgrade amid an audit of large ranges, on real processes.
 - Planted bugs that only the simulator catches.
