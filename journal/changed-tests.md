@@ -1003,5 +1003,5 @@ Three readers who wrote none of these changes judged them.
 | `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | verdict: awaited |
 | `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | verdict: awaited |
 | `decodeProtobuf`, `readOne` and `relay` of the independent check | Their numbers moved unchanged to `eachField`, `headBytes` and `links.delay`, which [questions on streams and real packets](checking-the-final-code.md) share. No limit changed. | verdict: awaited |
-| the simulator's seeds whose shards hold 50 hashes of look-ups | At level 3 that is again room for up to 50 look-ups, and not four ([7203](bugs/7203-a-small-bound-holds-four-look-ups.md)). | Laxer than at ba8cb13d, and the same room as at 1952eb96. No limit of time changed. Verdict: awaited. |
-| the planted bug `shard-without-a-majority-moves-leaders` | Refitted to moved text. | The same mistake, and the same test. Verdict: awaited. |
+| the simulator's seeds whose shards hold 50 hashes of look-ups | At level 3 that is again room for up to 50 look-ups, and not four ([7203](bugs/7203-a-small-bound-holds-four-look-ups.md)). | Laxer than at ba8cb13d, and the same room as at 1952eb96. No limit of time changed. Accepted by a second reader, though it eases a test and mends nothing in a real shard. The 30 s were set for a room of 50, and level 3 had cut that to four by accident. With the mend of [6951](bugs/6951-unnamed-look-ups-keep-others-out.md) taken out, its kept seed still fails. |
+| the planted bug `shard-without-a-majority-moves-leaders` | Refitted to moved text. | The same mistake, and the same test. As strict, by a second reader, who saw it caught. |

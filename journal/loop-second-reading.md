@@ -31,6 +31,7 @@ All runs shared a crowded machine, so their times mean little.
 | Three mistakes made by hand: a wrong index in freeing, an ended view's pieces kept, and a spare copy not emptied | The two tests caught them all. |
 | 20 planted bugs of the table, the holds and the views | all caught |
 | `chaos` under the race detector, with pieces from 3 KB and slices of 32 coins. Its 11 faults included the loss of all sites and a drained shard. | 13,657 payments, 102 audits and 5,263 frames of pieces, with no violation or race |
+| The same after both mends, at a2df2cc6, with another seed and 21 faults | 19,611 payments, 73 audits and 6,888 frames of pieces, with no violation or race |
 | `bench --local` under the race detector, with 16 ranges of 95,000 coins and the loss of two sites | 12,800 payments and 1,272 frames of pieces. Every audit balanced, and there was no race. |
 | The same without the detector, at 5,000 payments a second | All 26 audits balanced. They took 0.5 s, and up to 2.8 s while the sites were lost. |
 
