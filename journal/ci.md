@@ -407,3 +407,16 @@ So the cap gains only when the costs are wrong, which the search's always are. W
 The flips of the working state are 2,100 runs of about 2.3 s, which is 4,800 of their 5,500 core-seconds, so more processes would save little. The simulator still has no function that takes 3% by itself.
 
 The three eased tests stand as [above](#packing-the-cores). `TestABurstEvictsNobody` still has its eight cores, and was not tried on fewer again.
+
+## Five thousand seeds again
+
+2027-01-10. The seeds from 7200000100 ran in CI's mix: 3,575 at level 3, 725 finalised amid their faults, and 700 at older levels. A seed costs about 4.5 core-seconds.
+The first 2,025 ran at ba8cb13d, and the rest followed the day's commits. They confirmed 7,326,219 payments through 102,072 faults. None lost a payment or gave a wrong answer.
+
+| seeds | failed | by |
+|---|---|---|
+| 3,925 before the mends | 2 | [7201](bugs/7201-a-slow-source-buys-itself-time.md) and [7203](bugs/7203-a-small-bound-holds-four-look-ups.md) |
+| 1,075 with them | 0 | |
+| 180 of the step `waits`, from 7200100000, before the mends | 1 | [7202](bugs/7202-a-new-leader-is-blamed-as-it-answers.md) |
+
+At the rates before the mends, CI's 560 and 24 fresh seeds would fail about one tree in three. Each cause was met only once, so others of the kind surely remain.

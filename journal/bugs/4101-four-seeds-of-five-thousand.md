@@ -20,3 +20,6 @@ CI's own seed 3950037149 then failed in the same way, and so did 6 of 32 seeds o
 
 The general cure is to tell a steady loss from a few stops, and not only to weigh them. A node's speed [now leaves out its two worst ticks of eight](../load-and-leaders.md), which `TestOnlyASteadyLossLowersTheSpeed` holds. 24 fresh seeds of `noisy` then had no election.
 Three of them, at loads of 0.68 and 0.8, still built a backlog with waits of 4.3 s (211294165262441, 451 and 460). The other two rows of the table are still open.
+
+At ba8cb13d the four seeds of the table and 3950037149 pass, which shows little, since the code gives them other runs. The last row may have been [bug 7201](7201-a-slow-source-buys-itself-time.md).
+Of the three seeds of `noisy`, the two at a load of 0.8 of the processors still fail, with waits of 5.2 and 9.4 s. Ordinary seeds have no such load, and it is [bug 75](75-scarce-processors.md).

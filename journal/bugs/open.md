@@ -212,6 +212,6 @@ These missed our bounds of time when they were last measured.
 - The independent check cannot judge every status ([91](91-checker-passed-false-records.md), [1202](1202-check-misses-spare-sites-and-lost-writes.md)). The journal has [its latest verdict on each promise](../promises.md).
 - That check tries no stolen nodes. The simulator has no TCP, TLS or HTTP, and leaves out the loads at which bounds are missed.
 - A backup over round trips of more than a second has been tried only against a stand-in.
-- **Some tests fail by chance:** four of the last 5,000 fresh seeds of the simulator ([4101](4101-four-seeds-of-five-thousand.md)), and several tests of real processes on a busy machine. A few hold only for their seeds, or [were eased](../changed-tests.md). Some of those have their old limits back, as expected failures:
+- **Some tests fail by chance:** two of the last 5,000 fresh seeds of the simulator, and one of 180 timed ones, by causes [since mended](../ci.md#five-thousand-seeds-again). So do several tests of real processes on a busy machine, one of them for no known reason ([7200](7200-five-payments-stall-after-a-shard-is-added.md)). A few hold only for their seeds, or [were eased](../changed-tests.md). Some of those have their old limits back, as expected failures:
   `TestARatedGroupTakesAStepFromNoLoadAtOnce`, `TestALinkThatThinnedALittleWhileItWasQuietIsNoticedInASecond`, `TestNoiseBetweenTheFollowersAddsNothingToTheQueue` and `TestAShardThatGetsNoOrdersMovesNoCoordinator`.
   CI's step `faults` is off, two seconds are judged only on idle cores, and some tests skip themselves without `strace`, SeaweedFS or IFMA.
