@@ -18,7 +18,15 @@ It found no loss and no wrong answer. It found [a guard that had become weaker](
 | Is memory bounded? | Copies and pieces are, by eight ranges each. Frames that were being made had no bound. | [7401](bugs/7401-requests-for-pieces-start-threads-without-bound.md) |
 | Does the simulator run the same code? | Yes, through the same server. It runs each job in one go, so it cannot show a race. | Reading |
 
-We also read these, and found nothing: a second validator's patient question, and the mends of bugs 7201 to 7203. None of them changes what is decided or stored.
+We also read the mends of bugs 7201 to 7203, and found nothing. None of them changes what is decided or stored.
+
+## A second validator's patient question
+
+Since 8e9c2894 it waits for the outcome. It must pass the same test of its tail as the first, and then gets the same answer at the same moment, so it can hear nothing that the first could not.
+Its validator is not charged for retries, since only a payment that it has sent can be. If the payment is blocked, it hears "undecided" only after it has asked again, which costs time alone.
+
+`TestPatientQuestionsInAnyOrderHearOnlyOfTheirOwnPayment` mixes copies, questions and questions with another tail. It passed 3,000 seeds, and fails if the second question skips the test of its tail.
+Its shards always vote yes, so rejections, refusals and changes of leader rest on reading and on the simulator.
 
 ## What was run
 
