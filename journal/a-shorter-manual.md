@@ -68,7 +68,7 @@ the client confirms only what its journal has, a bank answers only once two data
 - `ErrReceived` can follow a crash in a sale that succeeded. The page had said only to hand nothing over.
 - A change of leader can undo an attempt, and a question does not send the payment again.
 
-The known issues had lost three ways to lose money when those moved to the guarantees' limits, though the README still named one. The page repeats them now.
+The known issues had lost three ways to lose money when those moved to the guarantees' limits, though the README still named one. They are on the page again.
 The full list lacked bugs 7200 and 1041, and filed two wrong answers under other headings. Every test that it names has the tag `findings`, and it names every such test.
 
 ### Following the pages
