@@ -62,3 +62,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The peak, before and after the work on failovers](runs/after-the-failover-work.md).
 - [The peak, before and after the fixes to 1bac1a95](runs/after-1bac1a95.md).
 - [An hour at full size](runs/hour.md), and [changes and recoveries under load](runs/changes-and-recovery.md).
+- [The final code](runs/the-final-code.md), against the release 1952eb96 and the first version, on one quiet machine.
