@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,6 +95,31 @@ func TestASaleThatWasLeftOpenIsPaidInOneCopyAndDoubtfulInTheOther(t *testing.T) 
 				if r := must(copied.Request("tea")); !r.Paid() || r.Pending || r.Doubtful != (i == 1) {
 					t.Errorf("%s: copy %d has %+v", name, i, r)
 				}
+			}
+		})
+	}
+}
+
+// The second coin waits for the same turn as the sale, which then proves doubtful.
+func TestASecondCoinDoesNotShowADoubtfulSaleAsPaid(t *testing.T) {
+	for range 20 { // since either call may go on first
+		synctest.Test(t, func(t *testing.T) {
+			l, ctx, w := newLedger(), t.Context(), mirrored(t)
+			w.keepBusy(t, l)
+			coins := l.give(must(w.NewRequest("tea", 7, time.Now().Add(time.Hour))).To, 2, 7)
+			l.before = away
+			wantUnmarked(t, w.TakePosted(ctx, l, coins[0], "bank"))
+			l.before = nil
+			old := w.snapshot(t)()
+			check(old.store.LookForLaterCopy(ctx, l))
+			check(w.Resume(ctx, l))
+
+			l.before = func() error { time.Sleep(time.Millisecond); return nil }
+			var resuming sync.WaitGroup
+			resuming.Go(func() { old.Resume(ctx, l) })
+			defer resuming.Wait()
+			if r := must(old.Take(ctx, l, coins[1])).Request; r.Paid() && !r.Doubtful {
+				t.Errorf("the old copy shows %+v", r)
 			}
 		})
 	}
