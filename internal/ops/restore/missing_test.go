@@ -20,7 +20,7 @@ func TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider(t *testing.T) {
 	d := newDesk(t).base()
 	d.pass(10)
 	d.ship()
-	o, p := restore.Options{Claims: filepath.Join(d.dir, "claims"), StoppedBy: time.Unix(d.time, 0)}, d.transfer(1, d.coinAt(0))
+	o, p := restore.Options{Claims: filepath.Join(d.dir, "claims"), StoppedBy: longAgo}, d.transfer(1, d.coinAt(0))
 	check(os.Mkdir(o.Claims, 0o700))
 	write := func(name string, period claims.Period) {
 		file, credential := must(os.Create(filepath.Join(o.Claims, name))), must(d.Cluster.Credential(protocol.Provider, ""))

@@ -15,12 +15,15 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// longAgo is a word on when the cluster stopped that leaves all the evidence to the logs and the claims.
+var longAgo = time.Unix(1, 0)
+
 // claimAs returns options with one claim, signed with a credential that no map lists.
 func (d *desk) claimAs(authority *pki.Authority, provider string, p *pay) (restore.Options, *pki.Credential) {
 	credential, file := must(authority.Issue(protocol.Provider, provider)), must(os.CreateTemp(d.dir, "claims"))
 	defer file.Close()
 	must(client.WriteClaimsSince(file, d.Cluster.ClientConfig(credential, 0), time.Unix(0, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
-	return restore.Options{Claims: file.Name(), StoppedBy: time.Unix(d.time, 0)}, credential
+	return restore.Options{Claims: file.Name(), StoppedBy: longAgo}, credential
 }
 
 func (d *desk) issuing() *pki.Authority { return must(pki.LoadAuthority(d.Cluster.AuthorityPath())) }
