@@ -990,18 +990,18 @@ Three readers who wrote none of these changes judged them.
 | `perform` of the narrow faults' stories | Its clock starts after a duty is set up. | As strict: only the new duty takes time to set up. |
 | `TestAShardThatGetsNoOrdersMovesNoneOfManyCoordinators` | It sees leaders by frames of any size, and checks that its fault hits one replica. | Stricter: more frames can show a move, and the load and waits are the same. |
 | `BenchmarkView` | It also takes the replies in `Effects.Local`, where those that follow a sort now go ([6801](bugs/6801-wrong-replica-sends-its-pieces.md)). | It has the same sizes, and asserts nothing. No check is lost. |
-| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | verdict: awaited |
+| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds`; `TestTheLargeSizeFitsTwentyHostsAtEachSite` | A coordinator's fixed cost is now 0.15 cores, so the site needs 19 and not 20. The large size has [twenty coordinators](climbing.md#twenty-coordinators), so up to three may lead on one host once two sites are lost. | The first is as strict. So is the second for shards, and with no site lost. **It is laxer for coordinators once sites are lost,** as the design is: four hosts cannot each lead only one of five. The bound of three is one more than a perfect spread needs. |
 | `TestAClientDoesNotGoBackToAnOlderList` | 3184edbf: it looks for the thief 70 times over seven seconds, and not once. | Stricter, by a second reader. The first look is at the same moment, and the others span two rounds of three seconds. A sound client never knows the thief, so they cannot fail by chance. It caught its planted bug. |
-| `wantConfirmed` of package `cli` | After it has failed, it prints the nodes' logs and the status ([7200](bugs/7200-five-payments-stall-after-a-shard-is-added.md)). | No limit or assertion changed. Verdict: awaited. |
+| `wantConfirmed` of package `cli` | After it has failed, it prints the nodes' logs and the status ([7200](bugs/7200-five-payments-stall-after-a-shard-is-added.md)). | No limit or assertion changed. As strict: it only logs after a failure. |
 | `TestAnUndoAmidASortLeavesThePiecesAsTheyWereAtTheCut`, `TestAReplicaThatIsFoundWrongAmidASortSendsNoPieces`, `TestThePiecesOfAPartAreItsViewWhateverHappensWhileItIsRead`, `BenchmarkView` | A large range is now [sorted off the loop](the-shards-loop.md), so they also run the shard's `Effects.Work`. The third compares folded hashes, as the pieces now hold those, and also requires their digest to be right. | As strict, by a second reader. The first two keep their assertions, over the messages of every step. Folding could hide a wrong byte from the third, but the digest that it now requires is of whole hashes. The benchmark asserts nothing. |
-| `TestAnOldCopyListsNoPaidRefundAsOwed`, `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` | They were expected failures, and now pass. The first wanted the refund called doubtful, and now wants the list refused, and the refund doubtful after a look ([1000](bugs/1000-machine-is-put-back.md#reads-without-the-cluster)). The second also tries three other reads. | verdict: awaited |
-| `keepBooks` | Its `wallet refunds` names the cluster, without which a refund is no longer called owed. No assertion changed. | verdict: awaited |
-| `TestARecordSaysWhenTooFewSitesHaveToldTheTime`, `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock` | A record now marks that it knows the sites' time, and not that it does not ([1469](bugs/1469-backups-clock-sets-the-restored-time.md)). The second's record has no mark, like one of 1952eb96. No assertion changed. | verdict: awaited |
-| `TestAPlanNamesAProviderThatHasLeftAWalletOut` | It was an expected failure whose two wallets had no turns, so that no input showed the second. `TestAPlanNamesAWalletThatIsLeftOutOrClaimedFromAnOldCopy` takes its place. `TestARestoreLosesNoPaymentOfASilentProvider` still shows the rest ([902](bugs/902-short-file-of-claims.md#what-no-restore-can-see)). | verdict: awaited |
-| `claimAs`, `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`, `TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon` | They say when the cluster stopped, without which a plan with no records now names every provider. That time is no later than what each already had, so no assertion changed. | verdict: awaited |
-| `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | verdict: awaited |
-| `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | verdict: awaited |
-| `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | verdict: awaited |
+| `TestAnOldCopyListsNoPaidRefundAsOwed`, `TestARequestIsNotShownAsPaidBeforeItsMarkHasArrived` | They were expected failures, and now pass. The first wanted the refund called doubtful, and now wants the list refused, and the refund doubtful after a look ([1000](bugs/1000-machine-is-put-back.md#reads-without-the-cluster)). The second also tries three other reads. | Stricter. An unchecked refund must come with an error, and other tests require that the latest copy lists it as owed and shows the request as paid. |
+| `keepBooks` | Its `wallet refunds` names the cluster, without which a refund is no longer called owed. No assertion changed. | As strict. |
+| `TestARecordSaysWhenTooFewSitesHaveToldTheTime`, `TestABackupThatHeardTwoSitesDoesNotVouchForItsClock` | A record now marks that it knows the sites' time, and not that it does not ([1469](bugs/1469-backups-clock-sets-the-restored-time.md)). The second's record has no mark, like one of 1952eb96. No assertion changed. | As strict, and the second now covers the released records too. |
+| `TestAPlanNamesAProviderThatHasLeftAWalletOut` | It was an expected failure whose two wallets had no turns, so that no input showed the second. `TestAPlanNamesAWalletThatIsLeftOutOrClaimedFromAnOldCopy` takes its place. `TestARestoreLosesNoPaymentOfASilentProvider` still shows the rest ([902](bugs/902-short-file-of-claims.md#what-no-restore-can-see)). | The old test was wrong: its input was also that of a provider with one wallet, which must not be named. The new one names three stores of five, and requires that the other two are not named. |
+| `claimAs`, `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`, `TestALaterClaimShowsThatAnotherFileWasWrittenTooSoon` | They say when the cluster stopped, without which a plan with no records now names every provider. That time is no later than what each already had, so no assertion changed. | **Laxer in the first two, and restored.** The time that they gave stood in for the evidence of the logs and the claims, which they were to test. They now give one of long ago. The third is as strict. |
+| `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | As strict. |
+| `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | As strict. Damage comes before that error, so it is never dropped. |
+| `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | Stricter. The list that it now refuses is in the upgrade steps. |
 | `decodeProtobuf`, `readOne` and `relay` of the independent check | Their numbers moved unchanged to `eachField`, `headBytes` and `links.delay`, which [questions on streams and real packets](checking-the-final-code.md) share. No limit changed. | verdict: awaited |
 | the simulator's seeds whose shards hold 50 hashes of look-ups | At level 3 that is again room for up to 50 look-ups, and not four ([7203](bugs/7203-a-small-bound-holds-four-look-ups.md)). | Laxer than at ba8cb13d, and the same room as at 1952eb96. No limit of time changed. Accepted by a second reader, though it eases a test and mends nothing in a real shard. The 30 s were set for a room of 50, and level 3 had cut that to four by accident. With the mend of [6951](bugs/6951-unnamed-look-ups-keep-others-out.md) taken out, its kept seed still fails. |
 | the planted bug `shard-without-a-majority-moves-leaders` | Refitted to moved text. | The same mistake, and the same test. As strict, by a second reader, who saw it caught. |

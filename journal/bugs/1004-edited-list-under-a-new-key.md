@@ -1,6 +1,6 @@
 # 1004. A program's edited copy of an unfinished list pays again
 
-Mended. 2027-01-09. It was left by the fix of [802](802-two-lists-pay-one-line.md).
+Mended in part. 2027-01-09. It was left by the fix of [802](802-two-lists-pay-one-line.md).
 
 ## How it showed
 
@@ -75,4 +75,5 @@ The test is `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey`.
 That is about a second for each million lines. So the limit of 35 days is deleted, and the last test now has a copy refused after 36.
 The cost grows with an owner's history unless the payer gives `after`, which leaves only the later lists to read.
 
-A list with a new key and no line in common has the same bytes as another payroll to the same people, which must be paid. No fix removes that, and the guarantees list it.
+A list with a new key and no line in common has the same bytes as another payroll to the same people, which must be paid. But that was true of an unedited copy too, until `after` told them apart.
+Comparing addresses unless `after` is given would cure it, and make every payroll give that. We did not build it, so it is a known issue.

@@ -1,6 +1,6 @@
 # 805. A forgotten capture is called rejected
 
-Mended. 2027-01-09. Listed as X12. An outside test of the wallet found it.
+Mended in part. 2027-01-09. Listed as X12. An outside test of the wallet found it.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ If the coin is gone and history may be lost, the wallet searches for its capture
 
 ## Cost
 
-A forgotten reclaim's coin is still lost, as change is.
+A forgotten reclaim's coin is still lost, as change is. A reclaim has a random nonce and secret. If it were derived from its token, as a capture is, a repeat could find its coin. That is not built.

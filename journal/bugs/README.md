@@ -312,7 +312,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [802](802-two-lists-pay-one-line.md) | Two lists pay one line | mended |
 | [803](803-lost-order-settles-as-a-repeat.md) | A lost order settles anew, and is called a repeat | mended |
 | [804](804-token-repeat-is-unchecked.md) | A repeat of TakeToken is not checked | mended |
-| [805](805-forgotten-capture-is-called-rejected.md) | A forgotten capture is called rejected | mended |
+| [805](805-forgotten-capture-is-called-rejected.md) | A forgotten capture is called rejected | mended in part |
 | [806](806-deadline-by-the-hosts-clock.md) | A deadline goes by the host's clock | mended |
 | [807](807-redeem-cannot-be-cancelled.md) | After a succession a redeem cannot be cancelled | mended |
 | [808](808-cancel-hides-the-balance.md) | A cancel hides the balance | mended |
@@ -391,7 +391,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [1001](1001-revoked-token-returns.md) | An old copy of a wallet honours a revoked token | mended, within the limits of [1000](1000-machine-is-put-back.md) |
 | [1002](1002-lists-begun-in-an-outage.md) | Two lists that began in an outage both pay their shared lines | mended |
 | [1003](1003-give-up-pays-the-list.md) | Giving a list up pays it | mended |
-| [1004](1004-edited-list-under-a-new-key.md) | A program's edited copy of an unfinished list pays again | mended |
+| [1004](1004-edited-list-under-a-new-key.md) | A program's edited copy of an unfinished list pays again | mended in part |
 | [1005](1005-last-months-receipts.md) | The file of outcomes has an earlier list's receipts | mended |
 | [1006](1006-token-taken-during-its-release.md) | A token is taken while the same wallet releases it | mended |
 | [1007](1007-list-is-called-unpaid.md) | A list is said to have no payment | mended |
@@ -620,7 +620,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [4400](4400-the-lead-returns-to-a-black-hole.md) | The lead returns to a site that loses large packets | partly mended |
 | [4500](4500-limits-of-many-providers.md) | What many providers, plain calls and festivals still meet | open |
 | [4800](4800-chunk-loses-its-turns.md) | A chunk loses its turns while the level rises | mended |
-| [4801](4801-limits-of-turns.md) | What turns do not exclude | limits, but for the last |
+| [4801](4801-limits-of-turns.md) | What turns do not exclude | limits, but for the first and the last |
 | [5000](5000-table-loses-its-flag.md) | A wallet opens though one of its tables cannot be written | mended |
 | [5001](5001-cancelled-calls-take-memory.md) | Calls that are cancelled at once take a validator's memory | mended |
 | [5100](5100-orders-larger-than-they-count.md) | One frame of orders stops a shard's leader | mended |

@@ -7,7 +7,7 @@ The tests that are named show an open bug, so they are expected to fail, and run
 
 ## Losses and wrong answers
 
-A cure of each of these but the last was tried, and reverted. Signed confirmations would cure 1462, but are not built. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
+A cure of each of the first five was tried, and reverted. None was tried for the rest. Signed confirmations would cure 1462, but are not built. The guarantees list [the limits that no fix removes](../../docs/guarantees.md#limits-that-no-fix-removes), such as three disks that go back, or a restore without claims.
 
 | what can happen | what to do | test |
 |---|---|---|
@@ -16,6 +16,9 @@ A cure of each of these but the last was tried, and reverted. Signed confirmatio
 | A Go program has too few claims for a restore if it needs more than the two million payments or so that the default journal holds. The plan names its provider ([900](900-journal-loses-confirmations.md)). | Name a lasting directory in `Config.Journal`. | |
 | A copy of a wallet forgets, and is never told of, requests that were made after its last turn. It refuses their receipts ([1000](1000-machine-is-put-back.md)). | Make the request again. | |
 | A redeem that a succession has ended is listed as open for two more admission windows, or a minute if that is longer ([1802](1802-superseded-redeem-listed-open.md)). | Ask again then. | `TestARedeemIsListedAsVoidAsSoonAsASuccessionHasEndedIt` |
+| After a restore that had no claims from a store, an old copy of it that starts first can pay or sell twice ([4801](4801-limits-of-turns.md)). | Send claims, and start the latest copy first. | |
+| A finished list is paid again under a new key if every line is edited ([1004](1004-edited-list-under-a-new-key.md#lists-of-any-age)). | Keep each list's key. | |
+| A coin that was reclaimed in lost history is not found again, even with its token ([805](805-forgotten-capture-is-called-rejected.md#cost)). | Keep a mirror on another disk. | |
 | On a very busy host, test payments may be late twice running at four sites while payments settle. The status is then critical, and may say "No majority" ([150](150-false-alarm-on-a-slow-network.md)). | Ask again, and give the nodes more cores. | None: it takes a starved host. |
 
 ### Tests of the limits that no fix removes
@@ -32,10 +35,10 @@ These fail too, and always will. The arguments are in [founding once](../foundin
 | a request that is called late ([850](850-late-after-a-restore.md)) | `TestAPaymentOfARequestIsNotLateOnceTheHostsHaveCaughtUp` |
 | hosts that share a server or a snapshot ([1463](1463-status-overstates-spare-sites.md)) | none |
 | rot that has not been read ([1012](1012-large-wallet-files.md), [1503](1503-scrub-takes-months.md)) | `TestAReplicaWhoseFileHasRottedIsNotCalledSound`, `TestRotInALargeMirrorIsFoundAtTheNextOpening` |
-| an old copy of a wallet after a restore without its claims, or without turns ([4801](4801-limits-of-turns.md)) | none |
+| an old copy of a wallet without turns ([4801](4801-limits-of-turns.md)) | none |
 | a dead backup that is forgotten below level 3 ([871](871-rotation-forgets-a-dead-backup.md)) | none |
 | a payment to an issuer, or to nobody's key ([834](834-former-issuer-is-paid.md)) | none |
-| a list under a new key in which every line is edited ([1004](1004-edited-list-under-a-new-key.md)) | none |
+| a corrected list, while the first is still repeated ([1821](1821-second-list-is-refused.md#cost)) | none |
 | sales of earlier releases ([846](846-mirror-returns.md), [811](811-spent-coin-is-listed-as-lost.md)) | `TestAMirrorThatReturnsAfterAnEarlierReleaseHasStoodInDoesNotSellTwice`, `TestRecheckLeavesAGoodSaleOfAnEarlierReleasePaid` |
 
 ## Security
