@@ -37,7 +37,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [A check of the final code](checking-the-final-code.md) adds datagrams, questions on streams, and robbed machines.
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
-- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [lots, columns and slices](lots-second-reading.md), [turns and delivery](turns-second-reading.md), [entries that go ahead and named look-ups](ahead-second-reading.md), [our server of HTTP/2](h2-second-reading.md), [hints, the client and the gateway](front-second-reading.md), [datagrams and the take-over](datagrams-second-reading.md), [the licence, the archive in S3 and the long log](licence-second-reading.md), [the shard's loop](loop-second-reading.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
+- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [lots, columns and slices](lots-second-reading.md), [turns and delivery](turns-second-reading.md), [entries that go ahead and named look-ups](ahead-second-reading.md), [our server of HTTP/2](h2-second-reading.md), [hints, the client and the gateway](front-second-reading.md), [datagrams and the take-over](datagrams-second-reading.md), [the licence, the archive in S3 and the long log](licence-second-reading.md), [the shard's loop](loop-second-reading.md), [the last cures and the steering](losses-second-reading.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
 - Others have read [the changes to replication](replication-review.md), and tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
 - The last reviews were of [the coin key, audits, wallets and P-256](last-review.md), of [failover and flow control](failover-review.md), and [a newcomer's trial](newcomer-trial.md).
 - The designs of [the stamps](stamps-review.md), [format 3](format-review.md) and [the restore](restore-review.md) were reviewed before they were built.

@@ -1002,6 +1002,6 @@ Three readers who wrote none of these changes judged them.
 | `serve` of package `admin` | Its report also has the sites to spare, since it must have every metric. | As strict. |
 | `booksOf`, `TestRefundThatIsHiddenWhileTheStoreIsOpenIsNotLeftOutInSilence`, and the wallet's random histories | They list refunds through `refundsInFile`, which drops only `ErrUnchecked`. Otherwise that new error would pass for damage that was noticed. No assertion changed. | As strict. Damage comes before that error, so it is never dropped. |
 | `TestAListWhoseReplyWasLostIsNotPaidAgainUnderANewKey` | Its last list, after 36 days, was paid without `after`. A copy must now be refused then, and is paid with it ([1004](bugs/1004-edited-list-under-a-new-key.md#lists-of-any-age)). | Stricter. The list that it now refuses is in the upgrade steps. |
-| `decodeProtobuf`, `readOne` and `relay` of the independent check | Their numbers moved unchanged to `eachField`, `headBytes` and `links.delay`, which [questions on streams and real packets](checking-the-final-code.md) share. No limit changed. | verdict: awaited |
+| `decodeProtobuf`, `readOne` and `relay` of the independent check | Their numbers moved unchanged to `eachField`, `headBytes` and `links.delay`, which [questions on streams and real packets](checking-the-final-code.md) share. No limit changed. | As strict. The delays are the same, and a response whose other fields are malformed is now refused too. |
 | the simulator's seeds whose shards hold 50 hashes of look-ups | At level 3 that is again room for up to 50 look-ups, and not four ([7203](bugs/7203-a-small-bound-holds-four-look-ups.md)). | Laxer than at ba8cb13d, and the same room as at 1952eb96. No limit of time changed. Accepted by a second reader, though it eases a test and mends nothing in a real shard. The 30 s were set for a room of 50, and level 3 had cut that to four by accident. With the mend of [6951](bugs/6951-unnamed-look-ups-keep-others-out.md) taken out, its kept seed still fails. |
 | the planted bug `shard-without-a-majority-moves-leaders` | Refitted to moved text. | The same mistake, and the same test. As strict, by a second reader, who saw it caught. |

@@ -69,7 +69,7 @@ Of 3,000 payments a second, 1,777 were confirmed over links that carried 55% of 
 - **Runs 12, 13, 15 and 16 had too few cores.** In the last two, the check's own device dropped 1.3 and 4.4 million packets, and the nodes' resends kept it from catching up. Run 15 drained within a minute of run 16's end.
   The nodes now run at a lower priority than the check, and a run fails if the device falls behind. It dropped nothing in the later runs.
   These four broke the rules about time. Where they broke rule 7, it was for too many answers of "try again", and no answer changed. Those that were ended have no final reads.
-- **Run 13 seemed to break rules 2, 3 and 5.** Seven payments had taken effect, and had no answer when the run was ended. With those seven booked as settled, rules 2 to 7 hold. Nobody else has checked this reasoning.
+- **Run 13 seemed to break rules 2, 3 and 5.** Seven payments had taken effect, and had no answer when the run was ended. With those seven booked as settled, rules 2 to 7 hold. [A second reader](losses-second-reading.md#run-13-of-the-check) found the same.
 - **Run 18 broke the 30 seconds.** Every new leader was killed within 0.6 s for 24 s, and almost nothing settled meanwhile: [bug 7150](bugs/7150-nothing-settles-while-each-new-leader-is-killed.md).
 - **Runs 19 to 22 were short of cores.** Builds shared them, the load average reached 203, and the median wait was 0.55 to 0.7 s, where run 17's was 0.18. That fits their long waits, but no single one was traced.
   Run 19 added a shard and called off a drain. Its last drain was still moving ranges when the check's four minutes ran out, and one status was critical with no fault.

@@ -661,3 +661,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [7203](7203-a-small-bound-holds-four-look-ups.md) | The simulator's small bound held only four look-ups | mended |
 | [7400](7400-a-views-frame-waits-unguarded.md) | A view's frame waits for the loop with no checksum | mended |
 | [7401](7401-requests-for-pieces-start-threads-without-bound.md) | Requests for pieces start threads without bound | mended |
+| [7450](7450-a-second-coin-hides-a-doubt.md) | A second coin shows a doubtful sale as paid | mended |
