@@ -43,3 +43,9 @@ All had a home in memory, but for the simulated ones, and shared a few cores of 
 
 - **`independent --plan succession,restore --format3 --rate 100`, seed 745001, failed.** It kept every rule about answers, and lost nothing in the restore. It broke rules 11, 12 and 23: a payment took 14.7 s, and an audit lost its connection.
   Builds and tests shared its four cores, and its timer was up to 1.1 s late. That fits, but no wait was traced. It was not run again.
+- **These passed.** The race detector on `wallet`, `client`, `sender` and `admin`. The long tests of `client`, `restore` and `replica`, eight of the commands' tests, three restore drills, and the restores of five released backups.
+  So did the stories, but for those of flipped bits and extreme numbers. They and the tests of `replica` ran before the mends of 7201 and 7202. One drill was first cut short by the reader's own time limit.
+
+## Not reached
+
+The plans `restore-alone`, `restore-retired` and `retail`, and the three that CI runs. A home on overlayfs. The survey of spare sites on many machines. The mends of 7201 and 7202 were only read.
