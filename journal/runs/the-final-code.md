@@ -1,8 +1,8 @@
 # The final code, on one quiet machine
 
-2027-01-10, at 6b7f526a, 8158becc, a2df2cc6 and d130febf, which differ by a few small fixes. Current.
+2027-01-10, at 6b7f526a, 8158becc, a2df2cc6, d130febf and 153e6551, which differ by a few small fixes. Current.
 
-All five sites and the load ran on a virtual machine of 32 AMD EPYC threads, without AVX-512 IFMA. There were four such machines, one for each of those commits.
+All five sites and the load ran on a virtual machine of 32 AMD EPYC threads, without AVX-512 IFMA. There were five such machines, one for each of those commits.
 Each case ran three times from idle, with fresh seeds and no warm-up, and these are all the runs. Two commits in one table took turns, the older first.
 *Steal* is the cores that the machine's host took during the load, on average. No answer was wrong, and every audit balanced. Only the runs at 500,000 a second left payments unanswered.
 
@@ -19,6 +19,15 @@ Each case ran three times from idle, with fresh seeds and no warm-up, and these 
 
 The release's first runs were the machine's first, and the host took cores from them, so compare the medians.
 With no fault those fell to 0.73 times for the p50, 0.60 for the p99 and 0.82 for server CPU. With `two-sites` the longest wait fell to 0.79 times, and CPU to 0.87.
+
+The same command then ran with `--workload conflict` and no fault. **The host took cores from all six runs,** so these figures are rougher.
+
+| commit | payments | p50, ms | p99, ms | longest wait, ms | server CPU, µs | steal |
+|---|---|---|---|---|---|---|
+| 1952eb96 | without rivals | 1,440, 384, 341 | 2,074, 560, 608 | 2,256, 1,003, 1,002 | 97.9, 89.6, 89.4 | 1.9, 1.8, 1.1 |
+| | rivals | 1,568, 566, 486 | 3,405, 1,190, 1,158 | 3,848, 1,692, 1,680 | | |
+| 153e6551 | without rivals | 245, 202, 201 | 483, 387, 346 | 1,106, 687, 716 | 81.6, 77.4, 77.7 | 3.6, 0.5, 0.5 |
+| | rivals | 387, 346, 344 | 810, 682, 618 | 1,626, 1,107, 1,061 | | |
 
 ## Against the first version, d15d0f1
 
@@ -104,6 +113,7 @@ Ratios are of medians, against 1952eb96. The load is `payday` at 170,000 a secon
 | server CPU, from the work on columns | 0.6 times, with no longer wait | 0.82 times, with shorter waits | **missed** |
 | server CPU, with the work on waits | 0.75 times | 0.82 times | **missed** |
 | one coordinator and one shard | 500,000 a second for a minute, with a p99 under 500 ms | 137,000 to 265,000 | **missed** |
+| `conflict` | no slower | shorter waits, at 0.87 times the CPU | met |
 | p50, no fault | 140 ms | 176 to 186 | **missed** |
 | p99, no fault | 220 ms | 258 to 277 | **missed** |
 | worst second's p99, no fault | 300 ms | 315, 290, 341 | **missed in two runs** |
@@ -114,4 +124,4 @@ Ratios are of medians, against 1952eb96. The load is `payday` at 170,000 a secon
 | what two sites' return adds to the longest wait before the fault | 150 ms | 173, 58, 160 | **missed in two runs** |
 | what the hand-overs of a restart add to it | 150 ms | 340, 281, 264 | **missed** |
 
-These runs do not cover 100 million coins in each shard, `conflict`, payments of the largest size, or the rest of the twelve faults.
+These runs do not cover 100 million coins in each shard, payments of the largest size, or the rest of the twelve faults.
