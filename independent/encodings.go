@@ -162,7 +162,7 @@ func decodeAsideProtobuf(message []byte) (a aside, _ error) {
 			nestedErr = errors.Join(nestedErr, eachField(nested, []uint64{2}, func(field, number uint64, _ []byte) {
 				if field == 1 {
 					found.LookUp = number
-				} else {
+				} else if field == 2 {
 					found.States = append(found.States, stateNames[number])
 				}
 			}))
