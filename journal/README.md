@@ -25,7 +25,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | memory and disk | [audits of billions](audits-of-billions.md), [a shard's loop](the-shards-loop.md), [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md) and [late ones](late-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [level 3](level-3.md), [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the facts that a job goes by](choosing-the-facts.md), [what a store may claim](what-a-store-may-claim.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
 | speed | [one batch interval](one-interval.md), [a shorter one while cores are spare](spare-cores.md), [look-ups that stay out of the log](look-ups.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [locks in the index](locks-in-the-index.md), [what shards cost in a cluster](shards-cpu.md), [columns on the wire](columns-on-the-wire.md), [a coordinator of lots](lots.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [hints for signatures](hints.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [the large size](the-large-size.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
-| measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [lots on separate machines](lots-on-machines.md), [climbing to the large size](climbing.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
+| measuring | [phones, payees and many providers](phones.md), [where the time goes](where-the-time-goes.md), [lots on separate machines](lots-on-machines.md), [climbing to the large size](climbing.md), [the last runs](the-last-runs.md), [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md), [faults of scarcity](scarcity.md) | |
 | testing | [the simulator](simulator.md), [testing the restart rule](testing-the-restart-rule.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
 | the code | [the layout of the tree, its words and its size](tree.md), [parts that own their state](seams.md), [a shorter manual](a-shorter-manual.md) | |
 
@@ -62,4 +62,5 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The peak, before and after the work on failovers](runs/after-the-failover-work.md).
 - [The peak, before and after the fixes to 1bac1a95](runs/after-1bac1a95.md).
 - [An hour at full size](runs/hour.md), and [changes and recoveries under load](runs/changes-and-recovery.md).
+- [The figures that were published up to ba8cb13d](runs/up-to-ba8cb13d.md).
 - [The final code](runs/the-final-code.md), against the release 1952eb96 and the first version, on one quiet machine.

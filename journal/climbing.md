@@ -1,6 +1,6 @@
 # Climbing to the large size
 
-2027-01-10. Current. It follows [lots and columns on separate machines](lots-on-machines.md).
+2027-01-10. [The last runs](the-last-runs.md) have the current figures. This follows [lots and columns on separate machines](lots-on-machines.md).
 
 ## The first question
 
@@ -219,14 +219,16 @@ Its sums count 0.15 cores for an idle coordinator, where they counted 0.3, which
 ## The last questions
 
 The shard's loop has since [got lighter](the-shards-loop.md), and payers [steer away](steering-away.md) from a late coordinator. One machine cannot show what noisy hosts do to either.
-At the brief's size, in three runs: what do the step from idle, `robbed-some` and `robbed-two-sites` cost now? And at the large size: do `phones` hold for ten minutes, with audits, `robbed-some` and two sites lost for two minutes? What is the highest rate that holds for five?
+At the brief's size, in three runs: what do the step from idle, `robbed-some` and `robbed-two-sites` cost now? And at the large size: do `phones` hold for ten minutes, with audits, `robbed-some` and two sites lost for two minutes? What is the highest rate that holds for five? [The last runs](the-last-runs.md) have the answers.
 
 ## On one quiet machine
 
-c592c7cf and 1952eb96 took turns, three times each, with `payday` at 170,000 a second. [The performance page](../docs/performance.md#results) has the runs. The p50 was about 179 ms against 245 to 285, and the p99 about 267 against 490 to 534, where the aims are 140 and 220.
+c592c7cf and 1952eb96 took turns, three times each, with `payday` at 170,000 a second. [The runs](runs/up-to-ba8cb13d.md) are kept. The p50 was about 179 ms against 245 to 285, and the p99 about 267 against 490 to 534, where the aims are 140 and 220.
 Server CPU was 0.75, 0.78 and 0.83 times the release's. `two-sites` cost 1.23, **1.88** and 1.27 s, against about 1.4, where the aim is 0.9. The host took nothing from the slow run. [An earlier run](testifying-early.md) had 1.9 s too, and neither is traced.
 
-## What stands in the way
+## What stood in the way
+
+This was the list after the sixth question.
 
 1. **One loop for each replica, on a machine that may lose half its time.** A shard's and a coordinator's loops are each about half full at this rate, so a robbed one falls behind while most cores are idle. More groups would halve that, and add callers and leaders. Neither that nor more threads has been tried.
 2. **Every change of leader is a slow second for all,** since a payment touches about four of sixteen shards. There were 43 in 190 s, so a p99 of 400 ms needs hand-overs that cost far less than today's 200 to 300 ms.

@@ -138,7 +138,7 @@ These bugs delay payments too.
 
 These missed our bounds of time when they were last measured.
 
-- **With the Go client's defaults, one machine carries the peak a little later than we have promised:** half within 0.24 s, all within 0.6 s, and 1.2 s as two sites are lost. [The figures](../../docs/performance.md#results) are up to a fifth more. Below level 2, that client sends each payment to two sites, which takes two thirds more processor time, and more than that machine has ([1600](1600-second-site-doubles-the-work.md)).
+- **Below level 2, the Go client** sends each payment to two sites, which takes two thirds more processor time, and more than one machine has at the peak ([1600](1600-second-site-doubles-the-work.md)).
 - **At the peak:** restarting the sites in turn has taken up to 23.5 s, and on a starved host left payments unanswered. A burst took 3.3 to 5.4 s, `add-shard` 9.6 s, and a blocked port, two sites' return or one run with no fault 2.4 s.
   In [the latest 45 runs](../runs/after-1bac1a95.md), three passed 2 s: two sites lost just after a third had restarted (3.2 s), a late leader while the host took 8 of 32 cores (2.5 s), and a cut while it took up to 20 (28 s).
   After an outage new payments go first, so those that came due in it waited 50 s (`TestPaymentsThatCameDueInAnOutageAreAnsweredInTime`). After a minute of outage they waited 172 s, where that was 109 ([3900](3900-an-outages-backlog-is-not-served-oldest-first.md)). On thin or lossy links a backlog lasts 7 s, and up to 121,000 copies were told to try again.
@@ -175,7 +175,7 @@ These missed our bounds of time when they were last measured.
   Meanwhile a wallet of bccdaaf2, or one that is restored, refuses payment requests. It can still pay to their addresses.
   Outcomes are kept longer by that lead, and `issuer sign` shows the wrong end of an order.
 - `issuer recover` knows only orders from after `upgrade finalise`, and a new wallet does not list a lost one's orders.
-- **At a million payments a second on noisy hosts, faults cost up to 3.1 s, and a step from idle 6.4.** `phones` and an audit under load [have not held at that rate](../../docs/performance.md#on-many-machines). Give every shard's host a validator, or audits cross the network and may never finish.
+- **At a million payments a second on noisy hosts, faults and a step from idle cost up to 4.4 s, and `phones` does not hold on three sites.** A step from idle to 2.2 million took 155 s to clear, and the status takes 5 s ([the runs](../the-last-runs.md)). Give every shard's host a validator, or audits cross the network and may never finish.
 - [A bank on PostgreSQL](../../docs/bank.md) has one writer, and its database keeps every record.
 - **The bank's service does not carry 10,000 payments a second.** On eight cores its p99 is under 1 s up to 6,000 or 7,000. While two sites vanished, up to 0.4% of its payments took 2 to 3.3 s.
   So can a payment that waits for another's change, at any rate ([1421](1421-service-waits-for-marks.md), `TestAPaymentThatWaitsForAnothersChangeSettlesInTwoSeconds`). The rate depends on the machine, so only `BenchmarkService` shows it.

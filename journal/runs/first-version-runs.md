@@ -8,7 +8,7 @@ measured, on which machines, and where the results fell short of our aims. No ru
 
 Two cautions apply. Most runs on separate machines used packets of up to 60,000 bytes, which hid problems that an ordinary
 network shows. The remark about OpenCBDC below compares runs on different machines and at different rates, and overstates
-our lead in CPU time. Use [the side-by-side figures](../../docs/performance.md#compared-with-opencbdc) instead.
+our lead in CPU time. Use [the side-by-side figures](up-to-ba8cb13d.md#compared-with-opencbdc) instead.
 
 ## In short
 
