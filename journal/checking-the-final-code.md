@@ -3,6 +3,105 @@
 2027-01-10. Current. The check was made from outside, by someone who wrote none of the product.
 Since [the last one](checking-level-3.md), shards' followers testify before an entry commits, look-ups stay out of the logs and come on streams, and nodes send datagrams.
 
+## The second pass
+
+This pass is of d130febf, the final code, and was made by a second person from outside.
+**No run showed a lost payment, a coin spent twice, a changed answer or an audit that did not balance. Two seconds were missed often, and ten seconds were broken.** At the brief's peak, on one machine, payments waited up to 24 s.
+
+### Its runs
+
+Each run below the peak had four to six cores of its own, and a fresh seed. With those at the peak, these are all the runs. The letters are [those of the first pass](#the-runs), and `R` is `independent --duration 2m`, on the relays.
+The check's runs below the peak recorded 983,481 payments, 4.2 million reads of coins and 3,190 audits. Of those reads, 442,025 came within 20 ms of a confirmation.
+
+| run | command | seed | payments | result |
+|---|---|---|---|---|
+| 30 | `S --plan scarcity --rate 1000 --chains` | 134714068 | 253,361 | missed 12: 2.02 s |
+| 31 | `I --plan rehearsed --rate 300 --chains --log-kept-bytes 1048576` | 560730718 | 122,739 | missed 12: 2.9 s |
+| 32 | `S --plan restore --format3 --rate 150` | 579249172 | 22,198 | passed; 9,809 confirmations were given again |
+| 33 | `S --plan upgrade --rate 200 --chains`, from 1952eb96 | 378246912 | 35,588 | passed |
+| 34 | the same, from 1bac1a95 | 56849110 | 34,234 | passed |
+| 35 | the same, from bccdaaf2 | 664822367 | 30,859 | passed |
+| 36 | `S --plan changes --rate 200` | 966342769 | 168,075 | **broke 11:** 19.6 s; missed 12 |
+| 37 | `kestrel-lab bank --sales 40 --owners 1000 --duration 21s --fault lose-instance` | 56222088 | | none lost, paid twice or undelivered, and the books agree; longest 5.0 s |
+| 38 | the same, with `lose-database` | 94225066 | | the same; 2.3 s |
+| 39 | with `dead-bank` | 729636207 | | the same; 1.3 s |
+| 40 | with `two-sites` | 957383980 | | the same; 2.5 s |
+| 41 | `S --plan leaders --rate 300 --chains` | 62159459 | 130,233 | missed 12: 26.5 s |
+| 42 | `S --plan garbled,storm --rate 300 --chains` | 48638625 | 93,320 | passed, with 9,397 garbled datagrams |
+| 43 | `S --plan unsynced --rate 200` | 168359806 | 27,500 | passed |
+| 44 | `B --rate 2000 --duration 24s --audit-every 2s --fault robbed-two-sites` | 263344617 | | no wrong answer; longest 0.96 s |
+| 45 | the same, with `robbed` | 609786708 | | the same; 0.46 s |
+| 46 | with `robbed-some` | 298790202 | | the same; 0.30 s |
+| 47 | with `overload --site-mbit 15` | 873780590 | 316,000 | no wrong answer, but **179 had no answer** |
+| 48 | `kestrel-lab chaos --rate 500 --duration 60s` | 30295251 | 30,685 | no violation |
+| 49 | `R --plan bank --rate 100` | 748594288 | 2,322 | passed |
+| 50 | `R --plan retail` | 854455290 | | passed |
+| 51 | `R --streamed --plan backup --rate 300` | 765020010 | 45,488 | missed 12: 2.7 s |
+| 52 | `R --streamed --plan retention --rate 100` | 536970532 | 19,886 | passed |
+
+Rule 12 does not time payments that come due in an outage, or in the five seconds after it. In the runs that passed, those of the five seconds waited up to 3.4 s.
+In run 30 the longest wait was 0.55 s under `robbed`, 1.08 s under `robbed-two-sites`, and 0.84 s under `robbed-some`.
+Its overloads confirmed only 619 and 89 of 3,000 payments a second, where run 17 had 1,777 and 65 on six cores. No payment expired, and both backlogs cleared.
+
+### At the peak
+
+Each run is `R --examine --plan payday --rate 100000 --sized-for 170000 --log-kept-bytes 536870912`, on all 32 cores. The data was in memory, since the disk was too small.
+We did not try `--packets`, which had never carried such a rate. Runs 54 and 55 each confirmed 170,000 a second in their best ten seconds.
+
+| run | with | seed | payments | p50 | p99 | longest | over 2 s | result |
+|---|---|---|---|---|---|---|---|---|
+| 53 | `--streamed` | 175469063 | 7,515,101 | | | 26.7 s, of those answered | | ended by hand, with no final reads; kept 2 to 6, and **broke 9 to 12** |
+| 54 | `--streamed`, and the check mended | 413529670 | 22,945,717 | 0.48 s | 10.4 s | 24.2 s | 2.8 million | kept 1 to 9; **broke 10, 11 and 12** |
+| 55 | calls for questions | 789527299 | 21,471,359 | 0.24 s | 8.2 s | 15.3 s | 1.4 million | kept 1 to 10; **broke 11 and 12** |
+
+- **Run 53 met [a bug of the check](bugs/7501-the-check-misreads-a-look-up.md),** which made it repeat its look-ups. It had also collapsed when two sites were killed, and two abandoned payments are known to have stayed open for 35 and 41 s.
+  Its last status called one shard's replica stuck, which was not traced. Payments that were open at its end break rule 9 by themselves.
+- **Runs 54 and 55 collapsed for 15 to 24 s around the loss or return of two sites:** [bug 7502](bugs/7502-the-checks-peak-collapses-around-two-lost-sites.md). Run 55 kept two seconds under its other four faults, among them the first loss of two sites.
+- The check skipped 3.5 and 1.8 million payments in those runs, since all its coins were tied up. Run 54 was being judged during the first minute of run 55.
+
+### Its failures
+
+- **Runs 30 and 31 missed two seconds three times, each as two killed sites started again** on the run's own cores. Twice the logs show no change of leader. The third time the sites had been away for 0.2 s, and every group was confirming again within 0.9 s.
+  The wait after that was not traced. The starting nodes may have taken the cores, as in [bug 75](bugs/75-scarce-processors.md).
+- **Run 36 broke ten seconds** for 1,060 payments, after power cuts beside overlapping faults: [bug 7500](bugs/7500-leaders-chase-each-other-after-a-power-cut.md).
+  Its jobs all ended, but adding a shard took 215 s and draining it 248 s, with about 40,000 coins. Each switch may wait for an audit, and the check audits without pause. That was not tested.
+- **Run 41 is [bug 7150](bugs/7150-nothing-settles-while-each-new-leader-is-killed.md) on free cores.** The longest doubt was 28.4 s, so the 30 seconds held only because the kills last 24.
+- **Run 47 never caught up.** Its links were narrowed from run 27's 40 Mbit, which had not filled. At 15 they were too small even before the overload, when the median wait was already over a second.
+  There were 51 elections, 16 sound leaders were evicted, and the p99 was 97 s. The benchmark stopped waiting after 198 s, so those 179 payments were not judged. [The known issues](../docs/known-issues.md#when-payments-wait) describe such an overload.
+- **Run 51 missed two seconds** once, under seven overlapping faults at two sites. It was not traced.
+
+### A second reading of the check
+
+- Run 13's record was judged again, and its explanation holds. It shows that some outcome of the seven open payments fits every answer, and no more.
+- `packets.go` loses a whole train of TCP's segments at once, so its 0.5% is of trains. It counts what the device drops, but not a failed write back.
+- A run of `garbled` would pass if no datagram were garbled, and any run passes if datagrams have 1% of the bytes. We read both counts in the logs: the share was 15 to 26%.
+
+### Its verdicts
+
+[The first pass's table](#the-promises) stands for this commit, but for these rows. Its list lacked the last four, and the promises in the last item of the next section.
+
+| promise | ids | rules | verdict |
+|---|---|---|---|
+| Doubt ends within 30 seconds. | B9, W3 | 9 | kept in every run that ran to its end, at up to 28.4 s; **broken** in run 53 |
+| Three sound sites settle within ten seconds, and every payment within two. | W1, W2, W4 | 11, 12 | **broken** in run 36 and at the peak; two seconds were also missed in runs 30, 31, 41 and 51, and by the banks' sales |
+| An overload loses nothing. | W8 | 16 | kept in run 30; run 47 left payments unanswered |
+| The promises hold while the cluster changes, and jobs end. | C1, C7 | 14 | answers kept, and every job ended |
+| Audits finish, and the status is true. | W7, A1, A2 | 15, 23 | kept in every run that ran to its end |
+| The core clears 100,000 a second, and 170,000 at the peak. | | all | the rates were reached, but **not with every payment in two seconds** |
+| An outcome is kept until its retention period ends. | S9 | 7 | kept in run 52 |
+| A backup may be killed, and `verify` finds damage. | | 22 | kept in run 51 |
+| A key, a list or a reservation is paid once, and a receipt is taken once. | | 22, 24 | kept in runs 49 and 50 |
+
+### What this pass did not check
+
+- **Datagrams at the peak.** No run with `--packets` had over 3,000 payments a second. At the peak there was also no lost packet and no real disk.
+- **800 million coins,** separate machines, a million payments a second, and every figure in the README.
+- `kestrel-lab drill restore`, a restore without claims, the licence, S3, archives, and a replica's move.
+- Wrong clocks, flipped bits, failing system calls, three old disks, stolen credentials, limits on providers, certificates and a change of issuer.
+- Hints, credit and quiet streams. The clients and wallet files of earlier releases, and `upgrade --without`. A bank's refill, backups, cut-off, controls and hung disk.
+- That a slow leader is replaced within five seconds, that no client can keep a payment in doubt by its rivals, and that round trips of four seconds do no harm.
+  Nor the time to catch up, durable anchors and `vouch`, the loss of all checkers, or a leader that alone cannot reach a shard.
+
 ## The first pass
 
 **No run showed a lost payment, a coin spent twice, a changed answer or an audit that did not balance. Most runs that shared their cores missed a bound of time.**

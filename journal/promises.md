@@ -5,9 +5,23 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+## The check of `d130febf`
+
+**This is the latest check of the core, the upgrades and the banks, and is of the final code.** It has the ids of the check of `1bac1a95`, and [its own page](checking-the-final-code.md#the-second-pass) has the 26 runs.
+Two of them judged 44 million payments to the end, at up to 170,000 a second, on relays. **No run lost a confirmed payment, spent a coin twice or changed a final answer.**
+
+| promises | verdict | note |
+|---|---|---|
+| B1 to B7, S1 to S10, S12, F1, F2, F9, W7, A1, A2, C1, C7, U1, U2, RS1, RS9, RT4 | kept | |
+| B8, W8, U3, U4, SV1, SV6, RT1 | kept in part | An overload on links that were too small left 179 payments unanswered. |
+| B9, W3 | **broken** once | That run, at the peak, met a bug of the check and was ended by hand. The others took up to 28.4 s (bug 7150). |
+| W1, W2 | **broken** | Up to 27 s at the peak (bug 7502), and 19.6 s after a power cut (bug 7500). Two seconds were missed in four more runs. |
+| W4 | **broken** beside other faults | Bug 7500. Power cuts alone cost up to 5.9 s. |
+| all others | not tried, or not judged by their ids | No run had 800 million coins, or datagrams at the peak. |
+
 ## The check of `e835be8f`
 
-**This is the latest check of the core, the upgrades and the banks.** It has the ids of the check of `1bac1a95`, and [its own page](checking-the-final-code.md) has the runs.
+It came before the last fixes. It has the ids of the check of `1bac1a95`, and [its own page](checking-the-final-code.md) has the runs.
 They had real packets and questions on streams, at a few thousand payments a second or less, on shared cores. **No run lost a confirmed payment, spent a coin twice or changed a final answer.**
 
 | promises | verdict | note |

@@ -11,4 +11,4 @@ Payments settled again within three seconds of the last kill, but 261 had by the
 ## What is known
 
 Leaders were elected about once a second throughout. A payment needs a leader in its coordinator and in each of its shards at once, and the leaders probably did not live long enough for that.
-We have not compared this with 1952eb96, or run it on free cores.
+On five free cores, at d130febf, the longest doubt was 28.4 s. We have not compared this with 1952eb96.

@@ -662,3 +662,6 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. Those up to 755 we
 | [7400](7400-a-views-frame-waits-unguarded.md) | A view's frame waits for the loop with no checksum | mended |
 | [7401](7401-requests-for-pieces-start-threads-without-bound.md) | Requests for pieces start threads without bound | mended |
 | [7450](7450-a-second-coin-hides-a-doubt.md) | A second coin shows a doubtful sale as paid | mended |
+| [7500](7500-leaders-chase-each-other-after-a-power-cut.md) | Leaders chase each other after a power cut | open |
+| [7501](7501-the-check-misreads-a-look-up.md) | The outside check misreads a look-up in protobuf | mended |
+| [7502](7502-the-checks-peak-collapses-around-two-lost-sites.md) | The check's peak collapses around two lost sites | open |

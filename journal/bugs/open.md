@@ -148,6 +148,8 @@ These missed our bounds of time when they were last measured.
 - **On scarce cores:** after two sites were killed, a cluster once settled almost nothing for three minutes. Doubt has lasted 40 s. A likely cause of both is mended, and two repeats of the first run kept every promise. At three times their capacity, replicas lose their leaders for up to 10 s. With spread leaders an overload has brought elections too ([501](501-one-slow-shard-moves-every-coordinator.md)).
 - **A machine that loses half its time can still lead.** At the peak, one such leader in twelve took 6 s to hand over, and payments waited 3.5 s. If two sites are lost at the same moment, it can win a coordinator's election and then hand over, which cost 2.5 to 2.7 s ([the runs](../slow-leaders.md#what-is-left)).
 - An election amid an overload costs 4 s ([6900](6900-a-resend-storm-follows-an-election.md)), and a faulty leader that follows two removals amid a backlog stays for 4 to 16 s ([6950](6950-each-new-leader-is-removed-before-it-clears-the-backlog.md)). A cluster that loses half of its cores keeps changing leaders ([5600](5600-builds-beside-the-independent-check.md)). The lead can return to a site that loses large packets ([4400](4400-the-lead-returns-to-a-black-hole.md)).
+- At the peak on one machine, the outside check's payments waited 15 to 27 s around the loss or return of two sites. Its own relays may be the cause ([7502](7502-the-checks-peak-collapses-around-two-lost-sites.md)).
+- After a power cut beside overlapping faults, leaders kept handing over, and three sound sites took 19.6 s ([7500](7500-leaders-chase-each-other-after-a-power-cut.md)).
 - If every new leader is killed within 0.6 s, almost nothing settles, and doubt has lasted 36 s ([7150](7150-nothing-settles-while-each-new-leader-is-killed.md)).
 - **Load can still end a leader's term,** if it fills a machine's link until heartbeats stall. On separate machines, three times the peak so moved four groups of five. And a leader that fails amid the backlog of a step from idle can stay for a minute, if it still carries half of its best. Leave the links and cores room ([the journal](../loaded-leaders.md)).
 - **Slow leaders:** one whose host takes its time is not noticed if the kernel counts that time as its own, as Linux does without `CONFIG_PARAVIRT_TIME_ACCOUNTING`. One that succeeds a slow leader, and is slow at once, is kept for up to 30 s ([7051](7051-a-robbed-successor-keeps-the-lead.md)). Of leaders whose logs are late, the third in a row may be kept for 30 s, unless one of the others crashed ([1344](1344-third-slow-leader.md), `TestAThirdSlowLeaderIsReplacedInTime`). A failover just after slow links or disks, or within ten seconds of links that kept freezing, takes over 2 s ([1345](1345-slack-outlasts-slow-links.md), `TestLinksThatHaveJustStoppedFreezingDelayNoFailover`).
